@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
@@ -128,7 +129,11 @@ func (d *recoveryDrill) recoverNetwork(loss disaster.Loss, sources string) (repo
 	d.waitForLedgers(func(details ledger.Details) bool { return details.VerifiedBatch >= plan.GetResumeBatch() })
 	require.NoError(d.t, d.cluster.WaitUntilReady(d.t.Context()))
 	require.NoError(d.t, d.cluster.WaitForBatch(d.t.Context(), plan.GetResumeBatch()))
-	d.RequireSuccess("%s %s", status, d.cluster.ConfigPath(node.Matcher(0)))
+	// A ready matcher is unready again while a ledger node reports a batch that it has not closed yet.
+	require.EventuallyWithT(d.t, func(collector *assert.CollectT) {
+		_, stderr, err := d.RunCommand("%s %s", status, d.cluster.ConfigPath(node.Matcher(0)))
+		assert.NoError(collector, err, stderr)
+	}, time.Minute, 100*time.Millisecond)
 	return report, plan.GetResumeBatch()
 }
 
