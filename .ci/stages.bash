@@ -1,4 +1,4 @@
-# Runs stages side by side, each on CPUs of its own. It needs Linux and bash 5.1.
+# Runs stages side by side, each on CPUs of its own or in the time that those leave idle. It needs Linux and bash 5.1.
 # The caller sets stage_pattern, and ends with report_stages.
 
 log_directory=bin/ci-logs
@@ -11,6 +11,9 @@ total_cpu_count=${#free_cpus[@]}
 # These three map the process ID of each running stage.
 declare -A stage_names=() stage_cpus=() stage_start_seconds=()
 summary_rows=() failed_stages=()
+# Each queued stage is its quoted name and command. One stage alone would leave CPUs idle while it links.
+background_queue=() max_background_stage_count=2
+declare -A is_background_stage=()
 
 rm -rf "$log_directory"
 # Job control gives each stage a process group, so that an interrupted run can end all of its processes.
@@ -40,6 +43,23 @@ start_stage() {
   stage_names[$!]=$name stage_cpus[$!]=${cpus[*]} stage_start_seconds[$!]=$SECONDS
 }
 
+# queue_background_stage NAME COMMAND... runs COMMAND on all CPUs, but only while no other stage needs them. So it must have no time limit.
+queue_background_stage() {
+  [[ $1 =~ $stage_pattern ]] || return 0
+  background_queue+=("${*@Q}")
+  start_background_stages
+}
+
+start_background_stages() {
+  local words
+  while ((${#background_queue[@]} > 0 && ${#is_background_stage[@]} < max_background_stage_count)); do
+    eval "words=(${background_queue[0]})"
+    background_queue=("${background_queue[@]:1}")
+    start_stage "${words[0]}" shared chrt --idle 0 "${words[@]:1}"
+    is_background_stage[$!]=true
+  done
+}
+
 # wait_for_one_stage prints the output of the next stage that ends, and frees its CPUs.
 wait_for_one_stage() {
   local process_id result=ok wall_seconds user_seconds system_seconds cpus
@@ -52,7 +72,14 @@ wait_for_one_stage() {
   cat "$log_directory/$name.log"
   summary_rows+=("$result $name ${stage_start_seconds[$process_id]} $wall_seconds $((user_seconds + system_seconds)) ${#cpus[@]}")
   [[ $result == ok ]] || failed_stages+=("$name")
-  unset "stage_names[$process_id]"
+  unset "stage_names[$process_id]" "is_background_stage[$process_id]"
+  start_background_stages
+}
+
+wait_for_background_stages() {
+  while ((${#is_background_stage[@]} > 0)); do
+    wait_for_one_stage
+  done
 }
 
 wait_for_stages() {

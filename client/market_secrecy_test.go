@@ -70,6 +70,8 @@ func (c *testCluster) recordRequests(t *testing.T, build func(*client.Client) (c
 				switch message.Body.(type) {
 				case *kiwarav1.ClientMessage_Authenticate, *kiwarav1.ClientMessage_GetProgress, *kiwarav1.ClientMessage_RequestSubkeys, *kiwarav1.ClientMessage_Reveal:
 				case *kiwarav1.ClientMessage_Submit:
+					// A resend through another gateway adds the first gateway's index, which does not depend on the order.
+					message.GetSubmit().PreviousGateway = nil
 					requests = append(requests, fmt.Sprint("submit:", message.GetSubmit().SizeVT()))
 				case *kiwarav1.ClientMessage_Subscribe:
 					requests = append(requests, fmt.Sprint("subscribe:", message.GetSubscribe().Instruments))

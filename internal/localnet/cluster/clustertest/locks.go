@@ -19,7 +19,7 @@ const (
 	lockPollInterval = 50 * time.Millisecond
 	// cpusPerCluster is what an idle cluster with batches of 50 ms uses.
 	cpusPerCluster = 2
-	// Up to minClusterCount, each CPU gets a cluster, because a package would otherwise approach the timeout of `go test`.
+	// Up to minClusterCount, each CPU gets a cluster, because the tests would otherwise take twice as long on a small machine.
 	minClusterCount = 4
 )
 
