@@ -8,7 +8,8 @@
 //
 // Traffic that grows with the load is not covered by a rate, which would let a liar send the bytes
 // of the largest batch to an idle network. The receiver expects it instead: a response after its
-// request, and shares, checks and slices in proportion to the batches that it sees.
+// request, and shares, checks and slices in proportion to the batches that it sees. A matcher that
+// does not see them expects what more than f of its peers send.
 //
 // The limits are counts and bytes, because a share of wall time means nothing on a host without idle CPU.
 package limits
@@ -61,13 +62,15 @@ type Limiter struct {
 	interval atomic.Int64
 	// rows holds this node's part of the table. responses holds the same rows by their ResponseTo.
 	rows, responses map[Route]*Row
-	// pushes holds the rows that have a Push.
-	pushes []*Row
+	// pushes holds the rows that have a Push, and loadRows those with GrowsWithLoad.
+	pushes, loadRows []*Row
 
 	// peers points to an immutable map, which is replaced under peerMutex.
 	peers           atomic.Pointer[map[node.ID]*peer]
 	peerMutex       sync.Mutex
 	suspensionMutex sync.Mutex
+	// excessMutex keeps two readers from granting the same debt.
+	excessMutex sync.Mutex
 }
 
 // New returns a Limiter at which every peer has its full burst.
@@ -86,6 +89,9 @@ func New(config Config) *Limiter {
 		l.rows[route] = &row
 		if row.Push != nil {
 			l.pushes = append(l.pushes, &row)
+		}
+		if row.GrowsWithLoad {
+			l.loadRows = append(l.loadRows, &row)
 		}
 		if row.ResponseTo != 0 {
 			l.responses[Route{route.From, route.To, row.ResponseTo}] = &row
@@ -146,7 +152,11 @@ func (l *Limiter) AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, 
 	frame, startTime := admission{row: row, byteCount: byteCount, isHeartbeat: kind == 0 && byteCount == 0}, l.getTime()
 	if !p.tryAdmit(&frame, startTime, l.getInterval()) {
 		err = waitUntil(ctx, func() bool {
-			if l.getTime()-startTime >= maxAwaitedDelay {
+			delay := l.getTime() - startTime
+			if delay >= minPollDelay && from.Role == node.RoleMatcher {
+				l.expectCommonExcess()
+			}
+			if delay >= maxAwaitedDelay {
 				l.bypassPeer(p, kind)
 			}
 			return p.tryAdmit(&frame, l.getTime(), l.getInterval())

@@ -48,6 +48,8 @@ type Row struct {
 	ResponseTo node.Kind
 	// IsAnswered, if set, selects those requests among the messages of that kind.
 	IsAnswered func(payload []byte) bool
+	// GrowsWithLoad is set for what every correct matcher sends in proportion to the chunks, which the receiver may not have seen.
+	GrowsWithLoad bool
 	// Push is set for messages whose size the receiver cannot know in advance.
 	Push *Push
 	// Service is set for a request whose response can be much larger.
@@ -162,24 +164,29 @@ func (r Row) withResponseTo(request node.Kind, isAnswered func([]byte) bool) Row
 	return r
 }
 
+func (r Row) withLoad() Row {
+	r.GrowsWithLoad = true
+	return r
+}
+
 func listMatcherToMatcher() []Row {
 	consensusRow := newRow(peers.KindConsensus, partBytes, Rate{32, 64 * kiB})
 	consensusRow.Service = &Service{IsRequest: consensus.IsRequest, Responses: []node.Kind{peers.KindConsensus}, Bytes: 64 * kiB, ChunkShare: 1.0 / 16}
 	snapshotRequest := newRequest(peers.KindSnapshotRequest, 64, 16, 64*kiB, peers.KindSnapshotPart)
 	snapshotRequest.Service.IsSnapshot = true
 	return []Row{
-		consensusRow.withResponseTo(peers.KindConsensus, consensus.IsBlockRequest),
+		consensusRow.withResponseTo(peers.KindConsensus, consensus.IsBlockRequest).withLoad(),
 		newRow(peers.KindBacklog, 1, Rate{1, kiB}),
 		newRow(peers.KindProbe, 64, Rate{4, kiB}),
 		newRow(peers.KindAttestation, manifestBytes, Rate{12, 32 * kiB}),
 		newRow(peers.KindAttestationRetry, manifestBytes, Rate{8, 32 * kiB}),
 		// A chunk makes its receiver expect references while it is pooled, and the checks, shares and keys of its envelopes.
-		newRow(peers.KindReport, miB/3, Rate{8, 8 * kiB}),
-		newRow(peers.KindSignatureCheck, 8*kiB, Rate{8, 8 * kiB}),
-		newRow(peers.KindShares, 257*kiB, Rate{8, 16 * kiB}),
+		newRow(peers.KindReport, miB/3, Rate{8, 8 * kiB}).withLoad(),
+		newRow(peers.KindSignatureCheck, 8*kiB, Rate{8, 8 * kiB}).withLoad(),
+		newRow(peers.KindShares, 257*kiB, Rate{8, 16 * kiB}).withLoad(),
 		newRow(peers.KindShareDigest, kiB/2, Rate{4, 2 * kiB}),
 		newRow(peers.KindMasks, kiB/4, Rate{8, 2 * kiB}),
-		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{4, 16 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
+		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{4, 16 * kiB}).withResponseTo(peers.KindVectorRequest, nil).withLoad(),
 		newRequest(peers.KindVectorRequest, 64, 24, 16*kiB, peers.KindShares, peers.KindEnvelopeKeys).withChunkShare(0.5),
 		newRequest(peers.KindChunkRequest, 17*kiB, 24, 8*kiB, node.KindChunk, peers.KindStoredChecks).withChunkShare(1),
 		newRow(peers.KindStoredChecks, 64*kiB, Rate{1, kiB}).withResponseTo(peers.KindChunkRequest, nil),
