@@ -15,46 +15,82 @@ const (
 	maxConcurrentPrices = 16
 	// marketRowCost is for encoding one cached market.
 	marketRowCost = 200 * time.Nanosecond
+	// marketsClient gives the shared reads a share of the ledger's time apart from that of the gateway's other reads.
+	marketsClient = ^ledgerrpc.GatewayClient
 )
 
-// marketsRead reads every market of one batch. All GetMarkets queries of that batch share it, and the first pays for it.
-type marketsRead struct {
-	payer *query
-	batch uint64
-	// message and err are final once waiters is nil.
-	message *kiwarav1.Markets
-	err     error
-	waiters []func(*kiwarav1.Markets, error)
-	// crossedCalls has the listings whose indicative price has not been requested, and activeCount counts the unanswered requests.
-	crossedCalls []*ledgerrpc.Listing
-	activeCount  int
+// marketsReader answers GetMarkets. Every client needs the same read, whose cost none of them controls, so the
+// gateway bears it. One read runs at a time, which bounds that cost.
+type marketsReader struct {
+	// latest is the result of the last read that succeeded.
+	latest    *kiwarav1.Markets
+	isReading bool
+	// waiters hold no budget.Job, so that a long read delays no other query.
+	waiters []*query
 }
 
 func (q *query) readAllMarkets() {
-	reply := replyOnRead(q, func(markets *kiwarav1.Markets) *kiwarav1.ServerMessage {
-		q.cost += marketRowCost * time.Duration(len(markets.Markets))
+	reader := &q.service.markets
+	if reader.latest != nil && reader.latest.Batch >= q.batch {
+		q.replyWithMarkets(reader.latest)
+		return
+	}
+	reader.waiters = append(reader.waiters, q)
+	reader.startRead(q.service)
+	q.suspendJob()
+}
+
+func (q *query) replyWithMarkets(markets *kiwarav1.Markets) {
+	q.cost += marketRowCost * time.Duration(len(markets.Markets))
+	q.replyOffLoop(func() *kiwarav1.ServerMessage {
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Markets{Markets: markets}}
 	})
-	switch read := q.service.latestMarkets; {
-	case read == nil || read.batch != q.batch || read.err != nil:
-		read = &marketsRead{payer: q, batch: q.batch, waiters: []func(*kiwarav1.Markets, error){reply}}
-		q.service.latestMarkets = read
-		q.service.ledger.ReadCatalog(q.batch, read.handleListings)
-	case read.waiters != nil:
-		read.waiters = append(read.waiters, reply)
-	default:
-		reply(read.message, nil)
+}
+
+func (m *marketsReader) startRead(service *Service) {
+	if m.isReading || len(m.waiters) == 0 {
+		return
 	}
+	m.isReading = true
+	read := &marketsRead{service: service, batch: service.publishedBatch}
+	service.ledger.ReadCatalog(read.batch, read.handleListings)
+}
+
+// finishRead answers the waiters for which read is recent enough. The others share the next read.
+func (m *marketsReader) finishRead(read *marketsRead) {
+	waiters := m.waiters
+	m.waiters, m.isReading = nil, false
+	if read.err == nil {
+		m.latest = read.message
+	}
+	for _, waiter := range waiters {
+		switch {
+		case waiter.batch > read.batch:
+			m.waiters = append(m.waiters, waiter)
+		case read.err != nil:
+			waiter.fail(records.ConvertError(read.err))
+		default:
+			waiter.submitJob(catalogEstimate, func() { waiter.replyWithMarkets(m.latest) })
+		}
+	}
+	m.startRead(read.service)
+}
+
+// marketsRead reads every market of one batch.
+type marketsRead struct {
+	service *Service
+	batch   uint64
+	message *kiwarav1.Markets
+	err     error
+	// crossedCalls has the listings whose indicative price has not been requested, and activeCount counts the unanswered requests.
+	crossedCalls []*ledgerrpc.Listing
+	activeCount  int
+	isFinished   bool
 }
 
 func (r *marketsRead) handleListings(catalog ledgerclient.Catalog, err error) {
-	if err != nil {
-		r.err = err
-		r.finish()
-		return
-	}
-	r.payer.cost += 2*catalogEstimate + rowCost*time.Duration(len(catalog.Assets)+len(catalog.Listings))
-	r.payer.service.environment.Run(func() {
+	r.err = err
+	r.service.environment.Run(func() {
 		r.message = &kiwarav1.Markets{Batch: r.batch, Markets: make([]*kiwarav1.Market, len(catalog.Listings))}
 		for index := range catalog.Listings {
 			listing := &catalog.Listings[index]
@@ -66,28 +102,21 @@ func (r *marketsRead) handleListings(catalog ledgerclient.Catalog, err error) {
 	}, r.requestPrices)
 }
 
-// requestPrices calls finish once no request is active or left. getPrice may call it recursively.
+// requestPrices finishes the read once no request is active or left. getPrice may call it recursively.
 func (r *marketsRead) requestPrices() {
+	reader := levelReader{service: r.service, batch: r.batch, client: marketsClient, cost: new(time.Duration)}
 	for r.err == nil && len(r.crossedCalls) > 0 && r.activeCount < maxConcurrentPrices {
 		listing := r.crossedCalls[0]
 		r.crossedCalls = r.crossedCalls[1:]
 		r.activeCount++
-		r.payer.cost += rowCost
-		r.payer.service.indicativePrices.getPrice(r.payer, listing, func(price *kiwarav1.IndicativePrice, err error) {
+		r.service.indicativePrices.getPrice(reader, listing, func(price *kiwarav1.IndicativePrice, err error) {
 			r.message.Markets[listing.ID].Indicative, r.err = price, cmp.Or(r.err, err)
 			r.activeCount--
 			r.requestPrices()
 		})
 	}
-	if r.activeCount == 0 {
-		r.finish()
-	}
-}
-
-func (r *marketsRead) finish() {
-	waiters := r.waiters
-	r.payer, r.waiters, r.crossedCalls = nil, nil, nil
-	for _, done := range waiters {
-		done(r.message, r.err)
+	if r.activeCount == 0 && !r.isFinished {
+		r.isFinished = true
+		r.service.markets.finishRead(r)
 	}
 }

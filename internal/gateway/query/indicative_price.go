@@ -25,7 +25,7 @@ func (q *query) readMarket(request *kiwarav1.GetMarket) {
 			})
 		}
 		if isCrossedCall(&listing) {
-			q.service.indicativePrices.getPrice(q, &listing, onRead(q, reply))
+			q.service.indicativePrices.getPrice(levelReader{q.service, q.batch, q.getClient(), &q.cost}, &listing, onRead(q, reply))
 		} else {
 			reply(nil)
 		}
@@ -37,8 +37,16 @@ func isCrossedCall(listing *ledgerrpc.Listing) bool {
 	return listing.Settings.Phase == protocol.PhaseCall && len(best.Bids) > 0 && len(best.Asks) > 0 && best.Bids[0].Price >= best.Asks[0].Price
 }
 
-// indicativePrices has the latest read of each instrument, which all queries of its batch share. Its first query pays for it.
+// indicativePrices has the latest read of each instrument, which all queries of its batch share. Its first reader pays for it.
 type indicativePrices map[protocol.InstrumentID]*indicativeRead
+
+// levelReader reads the levels of batch on behalf of client, and adds their nominal time to cost.
+type levelReader struct {
+	service *Service
+	batch   uint64
+	client  ledgerrpc.ClientID
+	cost    *time.Duration
+}
 
 // indicativeRead collects the crossed levels of a call.
 type indicativeRead struct {
@@ -50,15 +58,15 @@ type indicativeRead struct {
 }
 
 // getPrice takes a listing whose book is crossed.
-func (p *indicativePrices) getPrice(q *query, listing *ledgerrpc.Listing, done func(*kiwarav1.IndicativePrice, error)) {
+func (p *indicativePrices) getPrice(reader levelReader, listing *ledgerrpc.Listing, done func(*kiwarav1.IndicativePrice, error)) {
 	switch read := (*p)[listing.ID]; {
-	case read == nil || read.batch != q.batch || read.err != nil:
+	case read == nil || read.batch != reader.batch || read.err != nil:
 		if *p == nil {
 			*p = indicativePrices{}
 		}
-		read = &indicativeRead{batch: q.batch, waiters: []func(*kiwarav1.IndicativePrice, error){done}}
+		read = &indicativeRead{batch: reader.batch, waiters: []func(*kiwarav1.IndicativePrice, error){done}}
 		(*p)[listing.ID] = read
-		levels := crossedLevels{query: q, listing: listing, read: read, sides: [2][]protocol.Level{listing.Latest.Bids, listing.Latest.Asks}}
+		levels := crossedLevels{levelReader: reader, listing: listing, read: read, sides: [2][]protocol.Level{listing.Latest.Bids, listing.Latest.Asks}}
 		levels.readRemaining([2]bool{len(listing.Latest.Bids) < protocol.MaxDepthLevels, len(listing.Latest.Asks) < protocol.MaxDepthLevels}, firstCrossedLevels)
 	case read.waiters != nil:
 		read.waiters = append(read.waiters, done)
@@ -77,7 +85,7 @@ func (r *indicativeRead) finish(price *kiwarav1.IndicativePrice, err error) {
 
 // crossedLevels extends the best levels of listing until each side has one that does not cross, or has no more.
 type crossedLevels struct {
-	*query
+	levelReader
 	listing *ledgerrpc.Listing
 	read    *indicativeRead
 	sides   [2][]protocol.Level
@@ -97,13 +105,13 @@ func (c *crossedLevels) readRemaining(isComplete [2]bool, limit int) {
 		c.service.environment.Run(func() { price = c.computePrice() }, func() { c.read.finish(price, nil) })
 		return
 	}
-	request := ledgerclient.LevelQuery{Batch: c.batch, Client: c.getClient(), Instrument: c.listing.ID, FirstRanks: ranks, Limit: limit}
+	request := ledgerclient.LevelQuery{Batch: c.batch, Client: c.client, Instrument: c.listing.ID, FirstRanks: ranks, Limit: limit}
 	c.service.ledger.ReadLevels(request, func(page ledgerclient.LevelPage, err error) {
 		if err != nil {
 			c.read.finish(nil, err)
 			return
 		}
-		c.cost += page.Cost + typicalShardCount*shardCost + rowCost*time.Duration(page.Levels.CountLevels())
+		*c.cost += page.Cost + typicalShardCount*shardCost + rowCost*time.Duration(page.Levels.CountLevels())
 		for side, levels := range page.Levels {
 			isComplete[side] = len(levels) < limit
 			c.sides[side] = appendLevels(c.sides[side], protocol.Side(side), levels)

@@ -60,7 +60,7 @@ type Service struct {
 	catalog          catalogCache
 	depthCursors     depthCursors
 	indicativePrices indicativePrices
-	latestMarkets    *marketsRead
+	markets          marketsReader
 	outcomes         *batchcache.Cache
 	scans            scanLimiter
 	outcomeListTime  tokenbucket.Bucket
@@ -84,7 +84,7 @@ type query struct {
 	batch    uint64
 	deadline time.Duration
 	cost     time.Duration
-	// finishJob is nil before the query runs.
+	// finishJob is nil unless the query runs.
 	finishJob func(cost time.Duration)
 }
 
@@ -156,13 +156,7 @@ func (s *Service) trySubmit(waiting *query) bool {
 	switch {
 	case waiting.batch <= s.publishedBatch:
 		planned := waiting.makePlan()
-		s.scheduler.SubmitJob(waiting.session, queryCost+planned.estimate, func(finishJob func(time.Duration)) {
-			if waiting.batch, waiting.finishJob = s.publishedBatch, finishJob; waiting.session.IsClosed() {
-				waiting.finish(nil)
-				return
-			}
-			planned.run()
-		})
+		waiting.submitJob(planned.estimate, planned.run)
 	case s.environment.Now() >= waiting.deadline:
 		waiting.fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the query needs batch %d, and this gateway is at batch %d", waiting.batch, s.publishedBatch))
@@ -170,6 +164,25 @@ func (s *Service) trySubmit(waiting *query) bool {
 		return false
 	}
 	return true
+}
+
+// submitJob calls run at the published batch, once the budget of q's session allows it.
+func (q *query) submitJob(estimate time.Duration, run func()) {
+	q.service.scheduler.SubmitJob(q.session, queryCost+estimate, func(finishJob func(time.Duration)) {
+		q.batch, q.finishJob = q.service.publishedBatch, finishJob
+		if q.session.IsClosed() {
+			q.finish(nil)
+			return
+		}
+		run()
+	})
+}
+
+// suspendJob lets other jobs run while q waits for shared work. submitJob continues q.
+func (q *query) suspendJob() {
+	finishJob := q.finishJob
+	q.finishJob = nil
+	finishJob(queryCost)
 }
 
 func (q *query) makePlan() plan {
