@@ -76,6 +76,21 @@ func (b *Book) applyUpdate(batch uint64, update *kiwarav1.MarketUpdate) (*Book, 
 	return &next, nil
 }
 
+// applyToSnapshot is applyUpdate for a book of a snapshot, and returns one.
+func (b *Book) applyToSnapshot(batch uint64, update *kiwarav1.MarketUpdate) (*Book, error) {
+	next, err := b.applyUpdate(batch, update)
+	if err != nil {
+		return nil, err
+	}
+	data := cmp.Or(update.Data, b.Update.Data)
+	next.ChangedBids, next.ChangedAsks = next.Bids, next.Asks
+	next.Update = &kiwarav1.MarketUpdate{
+		Instrument: update.Instrument, Data: &kiwarav1.MarketData{Price: data.GetPrice(), Bids: data.GetBids(), Asks: data.GetAsks()},
+		Halted: new(next.Halted), Delisted: new(next.Delisted), Band: next.Band, Phase: cmp.Or(update.Phase, b.Update.Phase),
+	}
+	return next, nil
+}
+
 // applyLevelChanges does not modify levels.
 func applyLevelChanges(side Side, levels []Level, changes []*kiwarav1.LevelChange) (sums, changed []Level, err error) {
 	if len(changes) == 0 {

@@ -6,17 +6,11 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-const (
-	maxConcurrentDepthReads = 16
-	snapshotRetryDelay      = 200 * time.Millisecond
-)
+var errChangesOmitted = errors.New("the gateway no longer has the changes of a book")
 
 // BookEvent holds the books that one batch has changed, by increasing instrument.
 type BookEvent struct {
@@ -48,75 +42,53 @@ func (c *Client) WatchBooks(ctx context.Context, instruments ...InstrumentID) it
 	}
 }
 
-// waitForSnapshot repeats readSnapshot after each transient error.
-func (c *Client) waitForSnapshot(ctx context.Context, instruments []InstrumentID) (*BookEvent, error) {
-	for {
-		snapshot, err := c.readSnapshot(ctx, instruments)
-		failure, _ := errors.AsType[*Error](err)
-		if !failure.IsTransient() || c.Err() != nil {
-			return snapshot, err
-		}
-		select {
-		case <-time.After(max(snapshotRetryDelay, time.Duration(failure.RetryAfterMs)*time.Millisecond)):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-}
-
-// readSnapshot reads every book at the batch of the first.
-func (c *Client) readSnapshot(ctx context.Context, instruments []InstrumentID) (*BookEvent, error) {
-	if len(instruments) == 0 {
-		return nil, errors.New("instruments is empty, expected at least one")
-	}
-	snapshot := &BookEvent{IsSnapshot: true, Books: make([]*Book, len(instruments))}
-	readBook := func(ctx context.Context, index int, batch *uint64) error {
-		depth, err := c.readDepth(ctx, instruments[index], batch, true)
-		if err == nil {
-			snapshot.Books[index], err = newBook(instruments[index], depth)
-		}
-		return err
-	}
-	if err := readBook(ctx, 0, nil); err != nil {
-		return nil, err
-	}
-	snapshot.Batch = snapshot.Books[0].Batch
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentDepthReads)
-	for index := 1; index < len(instruments); index++ {
-		group.Go(func() error { return readBook(groupContext, index, &snapshot.Batch) })
-	}
-	return snapshot, group.Wait()
+func newBookSubscription(instruments []InstrumentID, afterBatch uint64) *kiwarav1.Subscribe {
+	return &kiwarav1.Subscribe{Instruments: convertAll[uint32](instruments), Books: true, AfterBatch: &afterBatch}
 }
 
 // followBooks yields the events after snapshot, whose books belong to instruments.
 func (c *Client) followBooks(ctx context.Context, snapshot *BookEvent, instruments []InstrumentID, yield func(*BookEvent, error) bool) (needsSnapshot bool, err error) {
 	books := slices.Clone(snapshot.Books)
-	for batch, err := range c.watchStream(ctx, &kiwarav1.Subscribe{Instruments: convertAll[uint32](instruments), Books: true, AfterBatch: new(snapshot.Batch)}, defaultBufferBatches) {
+	for batch, err := range c.watchStream(ctx, newBookSubscription(instruments, snapshot.Batch), defaultBufferBatches) {
 		if IsBatchLost(err) && c.Err() == nil {
 			return true, nil
 		}
 		if err != nil {
 			return false, err
 		}
-		event := &BookEvent{Batch: batch.Batch}
-		for _, update := range batch.Markets {
-			index, isFound := slices.BinarySearch(instruments, InstrumentID(update.Instrument))
-			if !isFound || update.Book == nil {
-				return false, fmt.Errorf("the gateway sent an update of instrument %d in batch %d, expected the changes of a subscribed book", update.Instrument, batch.Batch)
-			}
-			if update.Book.Omitted {
-				return true, nil
-			}
-			books[index], err = books[index].applyUpdate(batch.Batch, update)
-			if err != nil {
-				return false, err
-			}
-			event.Books = append(event.Books, books[index])
+		changed, err := applyBatch(books, instruments, batch, (*Book).applyUpdate)
+		if errors.Is(err, errChangesOmitted) {
+			return true, nil
 		}
-		if len(event.Books) > 0 && !yield(event, nil) {
+		if err != nil {
+			return false, err
+		}
+		if len(changed) > 0 && !yield(&BookEvent{Batch: batch.Batch, Books: changed}, nil) {
 			break
 		}
 	}
 	return false, nil
+}
+
+// applyBatch replaces the elements of books that batch changes with the result of apply. books belong to a prefix of instruments.
+func applyBatch(
+	books []*Book, instruments []InstrumentID, batch *kiwarav1.SettledBatch, apply func(*Book, uint64, *kiwarav1.MarketUpdate) (*Book, error),
+) (changed []*Book, err error) {
+	for _, update := range batch.Markets {
+		index, isFound := slices.BinarySearch(instruments, InstrumentID(update.Instrument))
+		switch {
+		case !isFound || update.Book == nil:
+			return nil, fmt.Errorf("the gateway sent an update of instrument %d in batch %d, expected the changes of a subscribed book", update.Instrument, batch.Batch)
+		case index >= len(books):
+			continue
+		case update.Book.Omitted:
+			return nil, errChangesOmitted
+		}
+		books[index], err = apply(books[index], batch.Batch, update)
+		if err != nil {
+			return nil, err
+		}
+		changed = append(changed, books[index])
+	}
+	return changed, nil
 }

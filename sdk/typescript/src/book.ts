@@ -1,16 +1,16 @@
-/** Exact books from a snapshot and a stream of changes. */
+/** Exact books, and the changes that a stream makes to them. */
 
-import { Deferred } from "./deferred.js";
-import { GatewayError } from "./errors.js";
-import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
+import { create } from "@bufbuild/protobuf";
 import type { Depth } from "./generated/kiwara/v1/queries_pb.js";
-import type { Band, LevelChange, MarketPhase, MarketUpdate, SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import {
+  type Band,
+  type LevelChange,
+  type MarketPhase,
+  type MarketUpdate,
+  MarketUpdateSchema,
+} from "./generated/kiwara/v1/records_pb.js";
 import { PAGE_LIMIT, readPages, runQuery } from "./requests.js";
 import type { Session } from "./session.js";
-import { type Stream, Subscription } from "./stream.js";
-
-const MAX_CONCURRENT_DEPTH_READS = 16;
-const SNAPSHOT_RETRY_DELAY_MS = 200;
 
 /** The open quantity at one price, in lots and ticks. */
 export interface BookLevel {
@@ -77,7 +77,7 @@ function mergeState(update: MarketUpdate, previous?: Book) {
   };
 }
 
-function createBook({ batch, market, ...depth }: Depth): Book {
+export function createBook({ batch, market, ...depth }: Depth): Book {
   if (!market) {
     throw new Error("the gateway sent a depth without its state; book streams need release 0.6.0");
   }
@@ -126,123 +126,23 @@ export function applyLevelChanges(
   return [sums.concat(levels.slice(index)), changed];
 }
 
-/** Takes a snapshot, follows the changes, and takes another snapshot whenever the gateway omits some. */
-export class BookWatcher {
-  readonly stream: Stream;
-  readonly #opened = new Deferred<void>();
-  readonly #closed = new Deferred<void>();
-  readonly #books = new Map<number, Book>();
-  /** Is undefined during a snapshot. */
-  #changes?: Stream;
-  #isClosed = false;
-
-  /** `instruments` is strictly increasing and not empty. */
-  constructor(
-    private readonly session: Session,
-    private readonly instruments: number[],
-    private readonly onEvent: (event: BookEvent) => void,
-  ) {
-    this.stream = { opened: this.#opened.promise, closed: this.#closed.promise, close: () => this.#close() };
-    this.#restart();
-  }
-
-  #restart(): void {
-    this.#changes?.close();
-    this.#changes = undefined;
-    try {
-      this.session.throwIfStopped();
-    } catch (error) {
-      this.#close(error as Error);
-      return;
-    }
-    this.#readSnapshot()
-      .then((books) => this.#followBooks(books))
-      .catch((error: Error) => this.#handleSnapshotError(error));
-  }
-
-  #handleSnapshotError(error: Error): void {
-    if (!this.#isClosed && error instanceof GatewayError && error.isTransient) {
-      const delayMs = Math.max(SNAPSHOT_RETRY_DELAY_MS, error.retryAfterMs);
-      setTimeout(() => this.#isClosed || this.#restart(), delayMs);
-    } else {
-      this.#close(error);
-    }
-  }
-
-  /** Reads every book at the batch of the first. */
-  async #readSnapshot(): Promise<[Book, ...Book[]]> {
-    const readBook = async (instrument: number, batch?: bigint) =>
-      createBook(await readDepth(this.session, { instrument, batch, marketState: true }));
-    const books: [Book, ...Book[]] = [await readBook(this.instruments[0] as number)];
-    while (books.length < this.instruments.length) {
-      const group = this.instruments.slice(books.length, books.length + MAX_CONCURRENT_DEPTH_READS);
-      books.push(...(await Promise.all(group.map((instrument) => readBook(instrument, books[0].batch)))));
-    }
-    return books;
-  }
-
-  #followBooks(books: [Book, ...Book[]]): void {
-    if (this.#isClosed) {
-      return;
-    }
-    for (const book of books) {
-      this.#books.set(book.instrument, book);
-    }
-    this.#emitEvent({ batch: books[0].batch, isSnapshot: true, books });
-    this.#opened.resolve();
-    const selection = { instruments: this.instruments, books: true, afterBatch: books[0].batch };
-    const deliverBatch = (batch: SettledBatch) => {
-      // A microtask lets the subscription finish its delivery before a restart closes it.
-      queueMicrotask(() => this.#changes === stream && this.#handleBatch(batch));
-      return true;
-    };
-    const { stream } = new Subscription(this.session, selection, { deliverBatch });
-    this.#changes = stream;
-    stream.closed.catch((error: GatewayError) =>
-      error.code === ErrorCode.BATCH_LOST ? this.#restart() : this.#close(error),
+/** Returns the book after `batch`. `previous` is undefined if the instrument is not subscribed. */
+export function applyUpdate(previous: Book | undefined, batch: bigint, update: MarketUpdate): Book {
+  if (!previous || !update.book) {
+    throw new Error(
+      `the gateway sent an update of instrument ${update.instrument} in batch ${batch}, expected the changes of a subscribed book`,
     );
   }
+  const [bids, changedBids] = applyLevelChanges("buy", previous.bids, update.book.bids);
+  const [asks, changedAsks] = applyLevelChanges("sell", previous.asks, update.book.asks);
+  return { ...mergeState(update, previous), batch, bids, asks, changedBids, changedAsks };
+}
 
-  #handleBatch({ batch, markets }: SettledBatch): void {
-    if (markets.some((update) => update.book?.omitted)) {
-      this.#restart();
-    } else if (markets.length > 0) {
-      try {
-        this.#emitEvent({ batch, isSnapshot: false, books: markets.map((update) => this.#applyUpdate(batch, update)) });
-      } catch (error) {
-        this.#close(error as Error);
-      }
-    }
-  }
-
-  #applyUpdate(batch: bigint, update: MarketUpdate): Book {
-    const previous = this.#books.get(update.instrument);
-    if (!previous || !update.book) {
-      throw new Error(
-        `the gateway sent an update of instrument ${update.instrument} in batch ${batch}, expected the changes of a subscribed book`,
-      );
-    }
-    const [bids, changedBids] = applyLevelChanges("buy", previous.bids, update.book.bids);
-    const [asks, changedAsks] = applyLevelChanges("sell", previous.asks, update.book.asks);
-    const book = { ...mergeState(update, previous), batch, bids, asks, changedBids, changedAsks };
-    this.#books.set(book.instrument, book);
-    return book;
-  }
-
-  /** A microtask keeps an exception in `onEvent` from ending the stream. */
-  #emitEvent(event: BookEvent): void {
-    queueMicrotask(() => this.#isClosed || this.onEvent(event));
-  }
-
-  #close(error?: Error): void {
-    this.#isClosed = true;
-    this.#changes?.close();
-    this.#changes = undefined;
-    this.#opened.reject(error ?? new Error("the stream is closed"));
-    if (error) {
-      this.#closed.reject(error);
-    } else {
-      this.#closed.resolve();
-    }
-  }
+/** Is `applyUpdate` for a book of a snapshot, and returns one. */
+export function applyToSnapshot(previous: Book, batch: bigint, update: MarketUpdate): Book {
+  const book = applyUpdate(previous, batch, update);
+  const { instrument, halted, delisted, band, phase } = book;
+  const { price, bids, asks } = update.data ?? previous.update.data ?? {};
+  const state = create(MarketUpdateSchema, { instrument, halted, delisted, band, phase, data: { price, bids, asks } });
+  return { ...book, update: state, changedBids: book.bids, changedAsks: book.asks };
 }

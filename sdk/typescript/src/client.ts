@@ -1,5 +1,6 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
-import { type BookEvent, BookWatcher, readDepth } from "./book.js";
+import { type BookEvent, readDepth } from "./book.js";
+import { BookWatcher } from "./book-watcher.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
 import { EXPIRY_MARGIN_BATCHES, MIN_EXPIRY_MARGIN_MS, minBatch } from "./chain-view.js";
