@@ -1,4 +1,4 @@
-// Package knownissue runs the tests of open bugs, which are expected to fail. docs/known-issues.md lists those bugs. The manual
+// Package knownissue runs the tests of open bugs, which are expected to fail. README.md lists those bugs. The manual
 // states those that are inherent limits, and docs/compatibility.md those of earlier rules and clients.
 package knownissue
 
@@ -20,7 +20,7 @@ func ExpectFailure(t testing.TB, bug int, check func(t testing.TB)) {
 	}()
 	<-done
 	if recorder.failures == nil {
-		t.Errorf("the test of bug %d passes, expected a failure: make it an ordinary test, and remove the bug from docs/known-issues.md or the manual", bug)
+		t.Errorf("the test of bug %d passes, expected a failure: make it an ordinary test, and remove the bug from README.md or the manual", bug)
 	}
 	for _, failure := range recorder.failures {
 		t.Logf("known bug %d: %s", bug, failure)

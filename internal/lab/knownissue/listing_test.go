@@ -12,7 +12,7 @@ import (
 
 func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 	repository := os.DirFS("../../..")
-	page, err := fs.ReadFile(repository, "docs/known-issues.md")
+	page, err := fs.ReadFile(repository, "README.md")
 	require.NoError(t, err)
 	var listedBugs []string
 	for _, row := range regexp.MustCompile(`(?m)^\| (\d{3,4}(?:, \d{3,4})*) \|`).FindAllSubmatch(page, -1) {
@@ -31,7 +31,7 @@ func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 		}
 		source, err := fs.ReadFile(repository, path)
 		for _, match := range marker.FindAllSubmatch(source, -1) {
-			require.Contains(t, listedBugs, string(match[1]), "docs/known-issues.md omits a bug of %s", path)
+			require.Contains(t, listedBugs, string(match[1]), "README.md omits a bug of %s", path)
 			markerCount++
 		}
 		return err
