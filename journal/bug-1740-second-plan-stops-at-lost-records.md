@@ -20,4 +20,4 @@ With an archive the planner starts from the newest archived snapshot, so the cas
 
 On real processes with kills, pauses and partitions, with each client's settlements compared to the history outside the gap: shard moves, replacements of ledger keys, a lost host, wipes of ledger nodes and matchers, and a restart of every node. None lost a record.
 A read across the gap fails, and omits nothing silently. `can-stop --wipe` approves a running node, and refuses a silent one for good, as the manual says.
-`kiwara audit` of data directories reports the gap and reads nothing after it. A replacement key is unready while a sibling is down, because that one might have the lost batches. Both are a [known issue](../docs/known-issues.md) (1741).
+`kiwara audit` of data directories reports the gap and reads nothing after it. A replacement key is unready while a sibling is down, because that one might have the lost batches. Both are a [known issue](../README.md#known-issues) (1741).

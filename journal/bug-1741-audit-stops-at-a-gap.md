@@ -10,6 +10,6 @@ Continuing only after the gaps that `recover install` records was the alternativ
 
 **Test.** `TestAuditContinuesAfterAGap`. On real processes, after the loss of batches 1 to 60, the audit verified the 108 later ones and recomputed 48.
 
-The other half of 1741, a replacement key's readiness, stays a [known issue](../docs/known-issues.md), with the expected failure `TestSuccessorIsReadyAfterARecordedLossWhileASiblingIsDown`.
+The other half of 1741, a replacement key's readiness, stays a [known issue](../README.md#known-issues), with the expected failure `TestSuccessorIsReadyAfterARecordedLossWhileASiblingIsDown`.
 It has no small fix. The successor starts with an empty directory, so it lacks the file `lost-batches`, and neither the recovery amendment nor an inventory names the lost range.
 Ignoring a silent sibling instead would let an operator delete a batch's last copy, which `TestRetiredProcessRepairsDamageThatIsFoundAfterItsExit` forbids.
