@@ -2,6 +2,7 @@ package fix
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -51,7 +52,17 @@ func (b *bridge) findRecordedRequestsTwice(ctx context.Context, env environment,
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	gateways := b.client.ListServingGateways()
+	var gateways []int
+	err := b.retryOperation(ctx, b.client, "search a gateway for the pending orders", func(context.Context) error {
+		gateways = b.client.ListServingGateways()
+		if len(gateways) == 0 {
+			return errors.New("every gateway is revoked or pending")
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	answers := make(chan map[uint64]bool, len(gateways))
 	for _, gateway := range gateways {
 		config := client.Config{Network: b.client.Network(), Traders: []client.Trader{b.Trader}, Gateways: []int{gateway}}
