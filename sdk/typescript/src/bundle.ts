@@ -40,6 +40,11 @@ export class Bundle {
     public joinedAtMs = queuedAtMs,
   ) {}
 
+  /** Whether the bundle's timeout began before it was queued, which no later operation may extend. */
+  get isBackdated(): boolean {
+    return this.joinedAtMs < this.queuedAtMs;
+  }
+
   get operationCount(): number {
     return this.operations.length;
   }

@@ -11,7 +11,7 @@ import type { SubmissionOrder } from "./submission-order.js";
 import { readElapsedMs } from "./timers.js";
 
 /** Bounds the wait for a gateway, so that an order is not placed long after an outage began. */
-const DELIVERY_TIMEOUT_MS = 5000;
+export const DELIVERY_TIMEOUT_MS = 5000;
 /** Bounds the wait for a flush, so that a long batch interval does not use up DELIVERY_TIMEOUT_MS. */
 const MAX_FLUSH_DELAY_MS = 2000;
 /** The age up to which a bundle that waits accepts operations. Each restarts its DELIVERY_TIMEOUT_MS. */
@@ -65,14 +65,18 @@ export class Queue {
     );
   }
 
-  /** Returns the bundle that now ends with `operations`. It has failed if they are refused. */
-  addOperations(operations: Operation[]): Bundle {
+  /**
+   * Returns the bundle that now ends with `operations`. It has failed if they are refused. If their call began long
+   * ago, at `calledAtMs`, they get a bundle of their own, whose DELIVERY_TIMEOUT_MS counts from then.
+   */
+  addOperations(operations: Operation[], calledAtMs?: number): Bundle {
     if (!this.session.primary) {
       this.session.failover.urgentUntilMs = performance.now() + DELIVERY_TIMEOUT_MS;
     }
     const last = this.bundles.at(-1);
-    const hasRoom = last && this.#canAppend(last, operations);
-    const bundle = hasRoom ? last : new Bundle();
+    const isLate = calledAtMs !== undefined && readElapsedMs() - calledAtMs > MAX_JOIN_AGE_MS;
+    const hasRoom = last && !isLate && !last.isBackdated && this.#canAppend(last, operations);
+    const bundle = hasRoom ? last : new Bundle(readElapsedMs(), isLate ? calledAtMs : undefined);
     const firstIndex = bundle.operationCount;
     const addedUnits = computeUnits(firstIndex + operations.length) - computeUnits(firstIndex);
     const isCancelOnly = operations.every(isCancel);
@@ -89,7 +93,7 @@ export class Queue {
     } else if (this.#obstacle) {
       bundle.joinedAtMs = readElapsedMs();
     }
-    bundle.isOffline ||= !hasRoom && !this.session.primary;
+    bundle.isOffline ||= !hasRoom && !isLate && !this.session.primary;
     bundle.addOperations(operations);
     this.credit.queuedUnits += addedUnits;
     if (firstIndex < FLUSH_OPERATION_COUNT && bundle.operationCount >= FLUSH_OPERATION_COUNT) {

@@ -63,6 +63,18 @@ test("a long batch interval does not hold an operation until it is refused", (co
   assert((schedule.mock.calls[0]?.arguments[0] ?? Infinity) < 5000);
 });
 
+test("an operation's delivery timeout counts from its call, and a later operation does not extend it", (context) => {
+  const clocks = mockClocks(context);
+  const session = { view: new ChainView(createFixtureNetwork()), failover: { timers: { schedule: () => () => {} } } };
+  const queue = new Queue(session as never, 1, {} as never, {} as never, true, () => {});
+  context.mock.method(queue.schedule, "computeDelayMs", () => 1);
+  const calledAtMs = readElapsedMs();
+  clocks.monotonicMs += 4000;
+  const bundles = [undefined, calledAtMs, undefined].map((time) => queue.addOperations([{ kind: "cancelAll" }], time));
+  clocks.monotonicMs += 1000;
+  assert.deepEqual(bundles.map(isUndeliverable), [false, true, false]);
+});
+
 test("a bigint time in force is validated and encoded like a number", () => {
   const fields = { clientOrderId: 1n, account: 2, instrument: 0, side: Side.BUY, price: 1, quantity: 1 };
   const buildOrder = (timeInForce: number | bigint, expiryMs?: number): Operation[] => [
