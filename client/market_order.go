@@ -8,6 +8,7 @@ import (
 	"math/bits"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -37,9 +38,20 @@ type MarketOrder struct {
 	CollarPPM *uint32
 }
 
-// BuildMarketOrder returns the result of PriceMarketOrder for that of GetMarketPrivately.
+// BuildMarketOrder returns the result of PriceMarketOrder for that of GetMarketPrivately. If that takes as long as the queue
+// would hold the order, 5 s, the error is an *EnvelopeError with StatusRefused, so that no order waits out an outage.
 func (c *Client) BuildMarketOrder(ctx context.Context, request MarketOrder) (Order, error) {
-	market, err := c.GetMarketPrivately(ctx, request.Instrument)
+	return buildMarketOrder(ctx, c.GetMarketPrivately, request)
+}
+
+func buildMarketOrder(ctx context.Context, getMarket func(context.Context, InstrumentID) (*kiwarav1.Market, error), request MarketOrder) (Order, error) {
+	reading, cancel := context.WithTimeout(ctx, clientcore.DeliveryTimeout)
+	defer cancel()
+	market, err := getMarket(reading, request.Instrument)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		message := fmt.Sprintf("no gateway sent the market's price within %s", clientcore.DeliveryTimeout)
+		return Order{}, &EnvelopeError{Status: StatusRefused, Cause: &Error{Code: kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: message}}
+	}
 	if err != nil {
 		return Order{}, err
 	}

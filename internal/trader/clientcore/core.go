@@ -275,6 +275,7 @@ func (c *Core) scheduleHeartbeat() {
 	interval := min(heartbeatBatches*c.view.getBatchInterval(), maxHeartbeatInterval, c.config.StallTimeout/2)
 	c.clock.schedule(interval, func() {
 		c.scheduleHeartbeat()
+		c.closeUnusableLinks() // Another connection can amend a shared network.
 		c.failover.checkLinks(interval)
 		c.lag.checkProgress(interval)
 		c.refreshView(c.clock.Now())

@@ -74,7 +74,9 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
 	case *kiwarav1.ServerMessage_LiveAmendments:
-		return c.adoptLiveAmendments(body.LiveAmendments.GetAmendments(), nil, body.LiveAmendments.GetHistoryConfirmations()...)
+		err := c.adoptLiveAmendments(body.LiveAmendments.GetAmendments(), nil, body.LiveAmendments.GetHistoryConfirmations()...)
+		c.closeUnusableLinks()
+		return err
 	case *kiwarav1.ServerMessage_Progress:
 		return c.view.observeProgress(body.Progress, source == c.failover.primary, false, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
@@ -120,6 +122,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		return err
 	}
 	c.newFileWitnesses = nil
+	c.closeUnusableLinks()
 	if err := c.view.network.CheckNotLost(c.view.settledBatch); err != nil {
 		c.Stop(newError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
 		return c.err
@@ -129,6 +132,9 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	}
 	isPrimary := c.failover.primary == nil
 	if err := c.view.observeProgress(hello.Progress, isPrimary, isPrimary, c.clock.Now()); err != nil {
+		return err
+	}
+	if err := c.checkGateway(source.gateway); err != nil {
 		return err
 	}
 	c.view.markProbed(source.openedAt)

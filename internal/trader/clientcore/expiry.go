@@ -70,6 +70,7 @@ type expiryQuery struct {
 // expiryChecker confirms that envelopes have expired. No certificate shows that an outcome is absent, and one
 // gateway can forward an escrowed envelope and hide its outcome. So two gateways must deny it, or one and the ledger nodes, whose
 // signed lists that gateway relays. A client's only gateway is trusted for this as for any read, unless the client verifies settlements.
+// Only the denial of one of gatewayRoles.witnesses counts, so a client without any needs the ledger nodes.
 type expiryChecker struct {
 	clock    *clock
 	failover *failover
@@ -79,12 +80,35 @@ type expiryChecker struct {
 
 	checks  []*expiryCheck
 	queries []*expiryQuery
+	// witnesses is gatewayRoles.witnesses as of the last updateWitnesses.
+	witnesses []int
 }
 
-// hasSecondWitness allows for a Config.Gateways that repeats one index.
 func (c *expiryChecker) hasSecondWitness() bool {
-	usable := c.failover.gateways.listUsable()
-	return slices.Min(usable) != slices.Max(usable)
+	return len(c.failover.gateways.deriveRoles().witnesses) > 1
+}
+
+// updateWitnesses discards the denials and ends the history queries of the gateways that are no witnesses.
+// It must precede each use of c.witnesses or of a denial, because a revocation can be adopted at any time.
+func (c *expiryChecker) updateWitnesses() {
+	c.witnesses = c.failover.gateways.deriveRoles().witnesses
+	for _, check := range c.checks {
+		if !c.isWitness(check.firstWitness) {
+			check.firstWitness = noGateway
+		}
+	}
+	for _, query := range slices.Clone(c.queries) {
+		if !query.request.SignedOutcomes && !c.isWitness(query.target.gateway) {
+			c.endQuery(query)
+		}
+	}
+}
+
+func (c *expiryChecker) isWitness(gateway int) bool { return slices.Contains(c.witnesses, gateway) }
+
+// needsOutcomeLists reports whether target can only relay the ledger's lists for check, because its own denial would add nothing.
+func (c *expiryChecker) needsOutcomeLists(check *expiryCheck, target *link) bool {
+	return check.firstWitness == target.gateway || !c.isWitness(target.gateway)
 }
 
 // addCheck calls done once, from advanceChecks, handleReply or abortChecks.
@@ -102,6 +126,7 @@ func (c *expiryChecker) advanceChecks() {
 	if len(c.checks) == 0 {
 		return
 	}
+	c.updateWitnesses()
 	now := c.clock.Now()
 	for _, query := range slices.Clone(c.queries) {
 		// The first witness must not keep the client from a second gateway by withholding the ledger's lists.
@@ -112,12 +137,13 @@ func (c *expiryChecker) advanceChecks() {
 			query.target.sendProbe() // A standby's own probe may be maxStandbyProbeInterval away.
 		}
 	}
-	hasSecondWitness := c.hasSecondWitness()
+	hasSecondWitness := len(c.witnesses) > 1
 	for _, check := range c.checks {
+		hasWitnessLeft := hasSecondWitness || len(c.witnesses) == 1 && check.firstWitness == noGateway
 		switch {
 		case !hasSecondWitness && !c.verifiesSettlements && check.firstWitness != noGateway:
 			check.finish(ExpiryResult{})
-		case !hasSecondWitness && check.isNonceListed:
+		case !hasWitnessLeft && check.isNonceListed:
 			check.finish(ExpiryResult{Err: errHiddenOutcome})
 		case !now.Before(check.deadline):
 			check.finish(ExpiryResult{Err: errUnconfirmedExpiry})
@@ -137,17 +163,17 @@ func (c *expiryChecker) advanceChecks() {
 	}
 }
 
-// findLinkBeside returns a link to another gateway that can send, or nil.
+// findLinkBeside returns a link to another witness that can send, or nil.
 func (c *expiryChecker) findLinkBeside(gateway int) *link {
 	for _, candidate := range []*link{c.failover.standby, c.failover.primary} {
-		if candidate.canSend() && candidate.gateway != gateway {
+		if candidate.canSend() && candidate.gateway != gateway && c.isWitness(candidate.gateway) {
 			return candidate
 		}
 	}
 	return nil
 }
 
-// selectWitness returns the link to ask, or nil if check is not due. A link to the first witness is asked for the ledger's lists.
+// selectWitness returns the link to ask, or nil if check is not due.
 func (c *expiryChecker) selectWitness(check *expiryCheck, now time.Time) *link {
 	if check.query != nil || now.Before(check.retryAt) {
 		return nil
@@ -167,13 +193,13 @@ func (c *expiryChecker) startQuery(target *link, candidates []*expiryCheck, now 
 	request := &kiwarav1.GetHistory{
 		Trader: uint32(first.Trader), FirstBatch: first.FirstBatch, LastBatch: first.ExpiryBatch, Canonical: true,
 		Kinds: []kiwarav1.RecordKind{kiwarav1.RecordKind_RECORD_KIND_OUTCOME}, LastRecordKind: uint32(protocol.GetLastRecordKind()),
-		SignedOutcomes: candidates[0].firstWitness == target.gateway,
+		SignedOutcomes: c.needsOutcomeLists(candidates[0], target),
 	}
 	query := &expiryQuery{id: c.requests.allocateID(), target: target, request: request, checks: map[uint64][]*expiryCheck{}}
 	for _, check := range candidates {
 		handle := check.handle
 		isNear := handle.FirstBatch <= request.LastBatch && request.FirstBatch <= handle.ExpiryBatch
-		isSameKind := request.SignedOutcomes == (check.firstWitness == target.gateway)
+		isSameKind := request.SignedOutcomes == c.needsOutcomeLists(check, target)
 		if check == candidates[0] || handle.Trader == first.Trader && isNear && isSameKind && c.selectWitness(check, now) == target {
 			request.FirstBatch = min(request.FirstBatch, handle.FirstBatch)
 			request.LastBatch = max(request.LastBatch, handle.ExpiryBatch)
@@ -195,7 +221,11 @@ func (c *expiryChecker) sendRequest(query *expiryQuery) {
 
 // handleReply ignores a message that answers none of the checker's queries.
 func (c *expiryChecker) handleReply(source *link, reply *kiwarav1.ServerMessage) error {
-	index := slices.IndexFunc(c.queries, func(query *expiryQuery) bool { return query.id == reply.RequestId && query.target == source })
+	isAnswered := func(query *expiryQuery) bool { return query.id == reply.RequestId && query.target == source }
+	if slices.ContainsFunc(c.queries, isAnswered) {
+		c.updateWitnesses()
+	}
+	index := slices.IndexFunc(c.queries, isAnswered)
 	if index < 0 {
 		return nil
 	}
@@ -270,6 +300,9 @@ func (c *expiryChecker) applyOutcomeLists(query *expiryQuery, lists [][]byte) {
 
 // addDenials follows a page that ends at lastBatch. It also restarts the timeout of the checks that need the same gateway.
 func (c *expiryChecker) addDenials(query *expiryQuery, lastBatch uint64, now time.Time) {
+	if !c.isWitness(query.target.gateway) {
+		panic(fmt.Sprintf("gateway %d has denied an outcome, but the witnesses are %v", query.target.gateway, c.witnesses))
+	}
 	for _, check := range c.checks {
 		if check.firstWitness == query.target.gateway {
 			continue

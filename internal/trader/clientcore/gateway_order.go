@@ -32,17 +32,31 @@ func (o *gatewayOrder) extendTo(gatewayCount int) {
 	}
 }
 
-// listUsable returns a copy of configured without the pending and revoked gateways, unless all of them are.
-func (o *gatewayOrder) listUsable() []int {
+// gatewayRoles says what a client may use its gateways for.
+type gatewayRoles struct {
+	// usable holds the gateways that may have a link, in the order of preference. It is never empty.
+	usable []int
+	// witnesses holds the gateways whose denial of an outcome counts, each once.
+	witnesses []int
+}
+
+// deriveRoles gives both roles to the configured gateways that are neither pending nor revoked. If there is none, the
+// others stay usable, because a revocation can be announced before a successor serves, but they are no witnesses.
+func (o *gatewayOrder) deriveRoles() gatewayRoles {
+	usable := slices.Clone(o.configured)
 	if o.listServing != nil {
 		serving := o.listServing()
-		usable := slices.DeleteFunc(slices.Clone(o.configured), func(gateway int) bool { return !slices.Contains(serving, gateway) })
-		if len(usable) > 0 {
-			return usable
-		}
+		usable = slices.DeleteFunc(usable, func(gateway int) bool { return !slices.Contains(serving, gateway) })
 	}
-	return slices.Clone(o.configured)
+	if len(usable) == 0 {
+		return gatewayRoles{usable: slices.Clone(o.configured)}
+	}
+	witnesses := slices.Clone(usable)
+	slices.Sort(witnesses)
+	return gatewayRoles{usable: usable, witnesses: slices.Compact(witnesses)}
 }
+
+func (o *gatewayOrder) listUsable() []int { return o.deriveRoles().usable }
 
 // listRacedGateways returns the gateways to dial first: one of each site, or the caller's first choice.
 func (o *gatewayOrder) listRacedGateways() []int {

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -25,4 +26,26 @@ func (c *Core) ListServingGateways() []int {
 		return c.view.network.ListServingGateways(math.MaxUint64)
 	}
 	return c.view.network.ListServingGateways(c.view.estimateLastCut(c.clock.Now()))
+}
+
+// checkGateway returns an error if the client must have no link to gateway. A revocation counts as effective once the
+// clock allows for its batch, so that the gateway cannot postpone it by reporting an old one.
+func (c *Core) checkGateway(gateway int) error {
+	isRevoked := c.view.header.Batch != 0 && c.view.network.IsGatewayRevoked(gateway, c.view.estimateLastCut(c.clock.Now()))
+	if isRevoked || !slices.Contains(c.failover.gateways.listUsable(), gateway) {
+		return fmt.Errorf("gateway %d is revoked, or its addition is still pending", gateway)
+	}
+	return nil
+}
+
+// closeUnusableLinks ends the standby first, so that it cannot replace the primary. handleHello checks the links without a role.
+func (c *Core) closeUnusableLinks() {
+	for _, open := range []*link{c.failover.standby, c.failover.primary} {
+		if open == nil {
+			continue
+		}
+		if err := c.checkGateway(open.gateway); err != nil {
+			open.HandleDisconnect(err)
+		}
+	}
 }

@@ -17,6 +17,8 @@ const (
 	// deliveryTimeout bounds the wait for a gateway that forwards an envelope, so that an order is
 	// not placed long after an outage began.
 	deliveryTimeout = 5 * time.Second
+	// DeliveryTimeout also bounds the queries that a caller makes for a submission.
+	DeliveryTimeout = deliveryTimeout
 	// maxOverloadedCopies bounds the copies of an escrowed envelope that is refused for lack of credit.
 	// Retries until its expiry would use up the credit, and keep an overload going.
 	maxOverloadedCopies = 2

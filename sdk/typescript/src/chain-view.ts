@@ -85,6 +85,11 @@ export class ChainView {
     return this.network.listServingGateways(this.header ? this.#estimateLastCut(this.header) : DISTANT_BATCH);
   }
 
+  /** A revocation counts once the clock allows for its batch, so that the gateway cannot postpone it by reporting an old one. */
+  isGatewayRevoked(index: number): boolean {
+    return this.header !== undefined && this.network.isGatewayRevoked(index, this.#estimateLastCut(this.header));
+  }
+
   /** 0 under escrow. */
   get revealWindowMs(): number {
     return this.header?.epoch ? 0 : this.parameters.reveal_window_ms;

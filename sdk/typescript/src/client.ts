@@ -27,7 +27,7 @@ import { type SettledBatch, TimeInForce, type Record as TraderRecord } from "./g
 import { buildResolution, findResolution, parseHandle, type Resolution } from "./handle.js";
 import { createOrderIdGenerator } from "./identifiers.js";
 import { LagMonitor } from "./lag-monitor.js";
-import { MarketCache } from "./market-cache.js";
+import { limitPriceRead, MarketCache } from "./market-cache.js";
 import { checkMarketOrderRequest, type MarketOrderRequest, priceMarketOrder } from "./market-order.js";
 import type { Network } from "./network.js";
 import { type LimitOrder, type Operation, ORDER_PROPERTIES } from "./operations.js";
@@ -48,6 +48,7 @@ import { Session } from "./session.js";
 import { type Stream, Subscription } from "./stream.js";
 import type { OrderResult, Result } from "./result.js";
 import type { Submission } from "./submission.js";
+import { readElapsedMs } from "./timers.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 const MAX_STREAM_INSTRUMENTS = 1 << 16;
@@ -110,7 +111,7 @@ export class Client {
       this.#trading = { trader: trader.id, outbox };
       this.#session.channels.set(0n, this.#trading.outbox);
     }
-    this.#session.failover.start();
+    this.#session.start();
     new LagMonitor(this.#session.failover, this.#session.view, subscription).start();
   }
 
@@ -169,19 +170,24 @@ export class Client {
     return orders[0] as OrderResult;
   }
 
-  /** Places the order of `buildMarketOrder`, and resolves when its batch has settled. */
+  /** Places the order of `buildMarketOrder`, and resolves when its batch has settled. The queue's 5 s include the read. */
   async placeMarketOrder(request: MarketOrderRequest, ...extraArguments: never[]): Promise<OrderResult> {
     checkNoExtraArguments("placeMarketOrder", extraArguments);
-    const { orders } = await this.execute({ kind: "placeOrder", order: await this.buildMarketOrder(request) });
+    const calledAtMs = readElapsedMs();
+    const order = await this.buildMarketOrder(request);
+    const { orders } = await this.#getTrading().outbox.executeOperations([{ kind: "placeOrder", order }], calledAtMs);
     return orders[0] as OrderResult;
   }
 
-  /** Calls `getMarketPrivately`, and returns a limit order for one batch, or for a call, whose price is the collar beyond the market's. */
+  /**
+   * Calls `getMarketPrivately`, and returns a limit order for one batch, or for a call, whose price is the collar beyond
+   * the market's. Rejects with the status "refused" if the read takes 5 s.
+   */
   async buildMarketOrder(request: MarketOrderRequest, ...extraArguments: never[]): Promise<LimitOrder> {
     checkNoExtraArguments("buildMarketOrder", extraArguments);
     checkMarketOrderRequest(request);
     const copy = { ...request };
-    const market = await this.getMarketPrivately(this.catalog.getInstrument(copy.instrument).id);
+    const market = await limitPriceRead(this.getMarketPrivately(this.catalog.getInstrument(copy.instrument).id));
     const order = priceMarketOrder(this.catalog, market, copy);
     return { ...order, clientOrderId: copy.clientOrderId ?? this.#generateOrderId() };
   }

@@ -2,7 +2,7 @@
  * Confirms that envelopes have expired. No certificate shows that an outcome is absent, and one gateway can forward
  * an escrowed envelope and hide its outcome. So two gateways must deny it, or one and the ledger nodes, whose signed
  * lists that gateway relays. A client's only gateway is trusted for this as for any read, unless the client verifies
- * settlements.
+ * settlements. A gateway that is revoked or pending is no witness, so a client without another needs the ledger nodes.
  */
 
 import { type BackoffPolicy, drawRetryDelayMs } from "./backoff.js";
@@ -38,28 +38,33 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   firstWitness?: number,
 ): Promise<{ found: FoundOutcomes<Location>; error?: Error }> {
   const found: FoundOutcomes<Location> = new Map();
-  const witnesses = new Set(firstWitness === undefined ? [] : [firstWitness]);
+  const deniers = new Set(firstWitness === undefined ? [] : [firstWitness]);
   const { failover } = session;
-  const { hasSecondGateway } = failover.gateways;
-  const witnessCount = hasSecondGateway || session.verifiesSettlements ? 2 : 1;
   let deadlineMs = performance.now() + CONFIRMATION_TIMEOUT_MS;
-  let ledgerWitnessAtMs = performance.now() + (hasSecondGateway ? LEDGER_WITNESS_DELAY_MS : 0);
+  let ledgerWitnessAtMs = performance.now() + (failover.gateways.hasSecondGateway ? LEDGER_WITNESS_DELAY_MS : 0);
   let retryCount = 0;
   let ledgerRetryCount = 0;
   const releaseSecondLink = failover.retainSecondLink();
   try {
-    while (witnesses.size < witnessCount && found.size < locations.length) {
+    while (found.size < locations.length) {
+      // A revocation can be adopted during any wait, and voids that gateway's denial.
+      const { witnesses } = failover.gateways.deriveRoles();
+      const unasked = witnesses.filter((index) => !deniers.has(index));
+      const requiredCount = witnesses.length > 1 || session.verifiesSettlements ? 2 : 1;
+      if (witnesses.length - unasked.length >= requiredCount) {
+        break;
+      }
       session.throwIfStopped();
       if (performance.now() >= deadlineMs) {
         throw createUnavailableError(
           "no second gateway has confirmed that the envelope expired, or the only one has not answered",
         );
       }
-      if (hasSecondGateway) {
+      if (witnesses.length > 1) {
         failover.dialRequiredLink();
       }
       const link = [failover.standby, failover.primary].find(
-        (link) => link && !witnesses.has(link.endpoint.index ?? 0),
+        (link) => link && unasked.includes(link.endpoint.index ?? 0),
       );
       const missing = locations.filter((location) => !found.has(location));
       if (!link && performance.now() >= ledgerWitnessAtMs) {
@@ -67,7 +72,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
         if (answer === "absent") {
           break;
         }
-        if (answer === "listed" && !hasSecondGateway) {
+        if (answer === "listed" && unasked.length === 0) {
           throw createUnavailableError(
             "the ledger nodes list an outcome with the envelope's nonce, and the only gateway does not return it",
           );
@@ -76,7 +81,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
         ledgerRetryCount++;
       }
       if (link && (await searchOutcomes(link, locations, found))) {
-        witnesses.add(link.endpoint.index ?? 0);
+        deniers.add(link.endpoint.index ?? 0);
         deadlineMs = performance.now() + CONFIRMATION_TIMEOUT_MS;
       } else {
         await new Promise((resolve) => setTimeout(resolve, drawRetryDelayMs(RETRY_BACKOFF, retryCount)));

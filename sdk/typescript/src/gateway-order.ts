@@ -27,11 +27,20 @@ export class GatewayOrder {
     private readonly view: Pick<ChainView, "certifiedBatch" | "servingGateways">,
   ) {}
 
-  /** The endpoints without the gateways that are revoked or whose addition is pending, unless all of them are. */
-  get usableEndpoints(): Endpoint[] {
+  /**
+   * Returns the endpoints that may have a link, and the gateways whose denial of an outcome counts: those that are
+   * neither pending nor revoked. If there is none, the others stay usable, because a revocation can be announced before
+   * a successor serves, but they are no witnesses.
+   */
+  deriveRoles(): { usable: Endpoint[]; witnesses: number[] } {
     const { servingGateways } = this.view;
     const serving = this.endpoints.filter(({ index }) => index === undefined || servingGateways.includes(index));
-    return serving.length > 0 ? serving : this.endpoints;
+    const witnesses = [...new Set(serving.flatMap(({ index }) => index ?? []))];
+    return { usable: serving.length > 0 ? serving : this.endpoints, witnesses };
+  }
+
+  get usableEndpoints(): Endpoint[] {
+    return this.deriveRoles().usable;
   }
 
   /**
@@ -49,7 +58,7 @@ export class GatewayOrder {
 
   /** Allows for several endpoints of one gateway. */
   get hasSecondGateway(): boolean {
-    return new Set(this.usableEndpoints.map(({ index }) => index)).size > 1;
+    return this.deriveRoles().witnesses.length > 1;
   }
 
   /** Returns the gateways to dial first: one of each site, or the caller's first choice. */

@@ -1,9 +1,22 @@
+import { createUnavailableError, EnvelopeError } from "./errors.js";
 import type { Markets } from "./generated/kiwara/v1/queries_pb.js";
+import { DELIVERY_TIMEOUT_MS } from "./queue.js";
 import { runQuery } from "./requests.js";
 import type { Session } from "./session.js";
 
 /** Bounds the age of a cached reply while the client sees no settlement. It is the shortest usual batch interval. */
 const MAX_AGE_MS = 50;
+
+/** Returns the result of `read`, which prices an order, unless it takes as long as the queue would hold that order. */
+export function limitPriceRead<Reply>(read: Promise<Reply>): Promise<Reply> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => {
+      const cause = createUnavailableError(`no gateway sent the market's price within ${DELIVERY_TIMEOUT_MS} ms`);
+      reject(new EnvelopeError("refused", undefined, cause));
+    }, DELIVERY_TIMEOUT_MS);
+    void read.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}
 
 /** Lets a burst of orders share one query. No instrument is passed to it, so none can affect what the gateway sees. */
 export class MarketCache {

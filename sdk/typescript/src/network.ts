@@ -179,6 +179,11 @@ export class Network {
     return [...new Set(all.map(({ client_address }) => String(client_address)))];
   }
 
+  /** Returns whether a live amendment has revoked a gateway by `batch`. */
+  isGatewayRevoked(index: number, batch: bigint | number): boolean {
+    return this.listGatewayAddresses(index, batch)[0] === REVOKED_ADDRESS;
+  }
+
   /** Returns the indexes of the gateways, without those that a live amendment adds after `batch` or revokes. */
   listServingGateways(batch: bigint | number): number[] {
     const members = this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.members;

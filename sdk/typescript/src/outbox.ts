@@ -77,11 +77,12 @@ export class Outbox implements Channel {
     return { acknowledged: allowIgnoring(part.waitAcknowledged()), settled: allowIgnoring(part.waitSettled()) };
   }
 
-  executeOperations(operations: Operation[]): Promise<Result> {
-    return this.#queueOperations(operations).waitSettled();
+  /** `calledAtMs` is the start of a call that made a query first. */
+  executeOperations(operations: Operation[], calledAtMs?: number): Promise<Result> {
+    return this.#queueOperations(operations, calledAtMs).waitSettled();
   }
 
-  #queueOperations(submitted: Operation[]): BundlePart {
+  #queueOperations(submitted: Operation[], calledAtMs?: number): BundlePart {
     this.session.throwIfStopped();
     const pendingCount = this.#pending.size + this.#queue.bundles.length;
     if (pendingCount >= MAX_PENDING_ENVELOPES) {
@@ -90,7 +91,7 @@ export class Outbox implements Channel {
     const operations = submitted.map(copyOperation);
     encodeBody(operations); // An invalid operation must fail its own submission, not the bundle.
     checkRules(operations, this.session.view.parameters.rules_version);
-    return new BundlePart(this.network, this.#queue.addOperations(operations), operations);
+    return new BundlePart(this.network, this.#queue.addOperations(operations, calledAtMs), operations);
   }
 
   resend(): void {

@@ -15,6 +15,7 @@ import { readElapsedMs } from "./timers.js";
 import { classifyFailure, ContradictionError } from "./seen-cut.js";
 
 const OUTBOX_MESSAGE_KINDS = ["acknowledgments", "refusal", "revealRetry", "subkeyResponses"];
+const LINK_CHECK_INTERVAL_MS = 400;
 
 export interface SessionOptions {
   network: Network;
@@ -81,6 +82,12 @@ export class Session implements FailoverHandler {
   /** The connection that carries the traffic. */
   get primary(): Link | undefined {
     return this.failover.primary;
+  }
+
+  /** Dials the first gateways. */
+  start(): void {
+    this.failover.start();
+    this.#scheduleLinkCheck();
   }
 
   /** Closes the connections for good, and aborts every channel with `reason`. */
@@ -195,6 +202,7 @@ export class Session implements FailoverHandler {
       await this.channels.get(requestId)?.handleMessage(body, link);
     } else if (body.case === "liveAmendments") {
       await applyLiveAmendments(this.view, body.value.amendments, undefined, body.value.historyConfirmations);
+      this.#closeUnusableLinks();
     } else if (body.case === "progress") {
       await this.view.observeProgress(body.value, link === this.primary, false);
     } else if (body.case === "authenticated" && body.value.failures[0]) {
@@ -209,6 +217,33 @@ export class Session implements FailoverHandler {
         await this.channels.get(0n)?.handleMessage(body, link);
       }
     }
+  }
+
+  /** Returns an error if the client must have no link to the gateway of `link`. */
+  #checkGateway({ endpoint }: Link): Error | undefined {
+    const isRevoked = endpoint.index !== undefined && this.view.isGatewayRevoked(endpoint.index);
+    if (isRevoked || !this.failover.gateways.usableEndpoints.includes(endpoint)) {
+      return new Error(`gateway ${endpoint.index} is revoked, or its addition is still pending`);
+    }
+    return undefined;
+  }
+
+  /** Ends the standby first, so that it cannot replace the primary. `#handleHello` checks the links without a role. */
+  #closeUnusableLinks(): void {
+    for (const link of [this.failover.standby, this.primary]) {
+      const error = link && this.#checkGateway(link);
+      if (error) {
+        link.fail(error);
+      }
+    }
+  }
+
+  /** Another client can amend a shared network, and an effective batch passes without a message. */
+  #scheduleLinkCheck(): void {
+    this.failover.timers.schedule(LINK_CHECK_INTERVAL_MS, () => {
+      this.#scheduleLinkCheck();
+      this.#closeUnusableLinks();
+    });
   }
 
   /** Retired keys can sign the amendments of a hello, so one of several gateways cannot stop the client. */
@@ -266,6 +301,7 @@ export class Session implements FailoverHandler {
       throw error;
     }
     this.#newFileWitnesses.clear();
+    this.#closeUnusableLinks();
     try {
       this.view.checkNotLost(this.view.settledBatch);
     } catch (error) {
@@ -279,6 +315,10 @@ export class Session implements FailoverHandler {
     await this.view.observeProgress(hello.progress, false, !this.primary);
     if (link.isClosed) {
       return;
+    }
+    const refusal = this.#checkGateway(link);
+    if (refusal) {
+      throw refusal;
     }
     this.#authenticate(link, hello);
     this.failover.assignRole(link);

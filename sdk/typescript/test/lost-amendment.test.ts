@@ -1,21 +1,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { encodeLiveAmendment, type LiveAmendment } from "../src/amendment.js";
+import type { LiveAmendment } from "../src/amendment.js";
 import { Writer } from "../src/bytes.js";
 import { ChainView } from "../src/chain-view.js";
 import { computeHistoryDigest } from "../src/history-confirmation.js";
 import { Client } from "../src/index.js";
 import { applyLiveAmendments } from "../src/live-amendments.js";
 import { Network } from "../src/network.js";
-import { certifyCut, createFixtureNetwork, signQuorum, startScriptedGateway } from "./scripted-gateway.js";
-
-function signAmendment(sequence: number, effectiveBatch: number, change: LiveAmendment["change"]): LiveAmendment {
-  const network = createFixtureNetwork();
-  const amendment = { sequence, key_batch: 0, effective_batch: effectiveBatch, change, signatures: [] };
-  const sign = (isConfirmation: boolean) =>
-    signQuorum(network, network.computeDigest("live-amendment", encodeLiveAmendment(amendment, isConfirmation)));
-  return { ...amendment, signatures: sign(false), confirmations: sign(true) };
-}
+import {
+  certifyCut,
+  createFixtureNetwork,
+  signAmendment,
+  signQuorum,
+  startScriptedGateway,
+} from "./scripted-gateway.js";
 
 test("a recovery replaces the amendment that it has lost", async () => {
   const network = createFixtureNetwork();

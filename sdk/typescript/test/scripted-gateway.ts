@@ -7,6 +7,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { WebSocketServer } from "ws";
 import { encodeCutHeader } from "../src/acknowledgment.js";
+import { encodeLiveAmendment, type LiveAmendment } from "../src/amendment.js";
 import { Writer } from "../src/bytes.js";
 import {
   ClientFrameSchema,
@@ -40,6 +41,18 @@ export function signQuorum(network: Network, digest: Uint8Array): MatcherSignatu
     const key = new PrivateKey(bytesToHex(sha256(Buffer.from(`matcher:${signer}`))));
     return { signer, signature: bytesToHex(key.signDigest(message)) };
   });
+}
+
+export function signAmendment(
+  sequence: number,
+  effectiveBatch: number,
+  change: LiveAmendment["change"],
+): LiveAmendment {
+  const network = createFixtureNetwork();
+  const amendment = { sequence, key_batch: 0, effective_batch: effectiveBatch, change, signatures: [] };
+  const sign = (isConfirmation: boolean) =>
+    signQuorum(network, network.computeDigest("live-amendment", encodeLiveAmendment(amendment, isConfirmation)));
+  return { ...amendment, signatures: sign(false), confirmations: sign(true) };
 }
 
 export function certifyCut(
