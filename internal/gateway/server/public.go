@@ -50,29 +50,49 @@ func (h *Handler) RegisterPublicQueries(mux *http.ServeMux) {
 	}
 }
 
-// parseQuery sets one field of the body for each URL parameter. All of those fields are unsigned integers.
+// parseQuery sets one field of the body for each URL parameter.
 func parseQuery(bodyName protoreflect.Name, rawQuery string) (*kiwarav1.ClientMessage, error) {
 	query := &kiwarav1.ClientMessage{RequestId: 1}
 	body := query.ProtoReflect().Mutable(query.ProtoReflect().Descriptor().Fields().ByName(bodyName)).Message()
 	parameters, err := url.ParseQuery(rawQuery)
 	for name, values := range parameters {
-		field, bitCount := body.Descriptor().Fields().ByName(protoreflect.Name(name)), 64
+		field := body.Descriptor().Fields().ByName(protoreflect.Name(name))
 		if field == nil || len(values) > 1 {
 			return nil, fmt.Errorf("parameter %.64q is repeated or is no field of %s", name, body.Descriptor().Name())
 		}
-		if field.Kind() == protoreflect.Uint32Kind {
-			bitCount = 32
+		value, expected := parseField(field, values[0])
+		if expected != "" {
+			return nil, fmt.Errorf("%s is %.64q, expected %s", name, values[0], expected)
 		}
-		switch value, err := strconv.ParseUint(values[0], 10, bitCount); {
-		case err != nil:
-			return nil, fmt.Errorf("%s is %.64q, expected a decimal integer of %d bits", name, values[0], bitCount)
-		case bitCount == 32:
-			body.Set(field, protoreflect.ValueOfUint32(uint32(value)))
-		default:
-			body.Set(field, protoreflect.ValueOfUint64(value))
-		}
+		body.Set(field, value)
 	}
 	return query, err
+}
+
+// parseField returns a description of the expected text if text is invalid.
+func parseField(field protoreflect.FieldDescriptor, text string) (value protoreflect.Value, expected string) {
+	var err error
+	var number uint64
+	switch kind := field.Kind(); {
+	case field.IsList():
+		return value, "no such parameter in a URL"
+	case kind == protoreflect.BoolKind:
+		var isSet bool
+		isSet, err = strconv.ParseBool(text)
+		value, expected = protoreflect.ValueOfBool(isSet), "true or false"
+	case kind == protoreflect.Uint32Kind:
+		number, err = strconv.ParseUint(text, 10, 32)
+		value, expected = protoreflect.ValueOfUint32(uint32(number)), "a decimal integer of 32 bits"
+	case kind == protoreflect.Uint64Kind:
+		number, err = strconv.ParseUint(text, 10, 64)
+		value, expected = protoreflect.ValueOfUint64(number), "a decimal integer of 64 bits"
+	default:
+		return value, "no such parameter in a URL"
+	}
+	if err == nil {
+		expected = ""
+	}
+	return value, expected
 }
 
 // runQuery returns the body of the reply to query.
