@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -57,6 +59,20 @@ func testScopedKeys(t *testing.T, c *testCluster) {
 	c.mustExecute(t, trading, broker, client.NewPlaceOrder(order))
 	require.NotEmpty(t, c.mustExecute(t, owner, counterparty, client.NewPlaceOrder(newOrder(counterparty, 1, client.Sell, 4, 100))).Fills)
 	c.mustExecute(t, owner, counterparty, client.NewPlaceOrder(newOrder(counterparty, 2, client.Sell, 3, 100)))
+
+	cancelled, cancel := context.WithCancel(c.ctx)
+	cancel()
+	var unknown *client.EnvelopeError
+	for unknown == nil || unknown.Handle == "" { // The submission can also be refused unsent, or have settled.
+		submission, err := trading.Submit(broker, client.NewCancelOrder(3))
+		require.NoError(t, err)
+		_, err = submission.WaitSettled(cancelled)
+		unknown, _ = errors.AsType[*client.EnvelopeError](err)
+	}
+	_, err = trading.Resolve(c.ctx, unknown.Handle)
+	require.NoError(t, err)
+	_, err = reading.Resolve(c.ctx, unknown.Handle)
+	requireErrorCode(t, denied, err)
 
 	for index, sdk := range []*client.Client{trading, reading} {
 		require.NoError(t, sdk.WaitForEarlierBatches(c.ctx))

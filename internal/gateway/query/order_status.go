@@ -18,11 +18,11 @@ const (
 )
 
 func (q *query) planOrderStatus(request *kiwarav1.GetOrderStatus) plan {
-	search := &orderSearch{query: q, trader: protocol.TraderID(request.Trader), id: request.ClientOrderId}
 	restriction, failure := q.session.GetReadAccess(request.Trader)
+	search := &orderSearch{query: q, trader: protocol.TraderID(request.Trader), id: request.ClientOrderId, restriction: restriction}
 	handleOpenOrders := func(orders []ledgerrpc.OpenOrder) {
-		if failure := checkOrderStatus(search.id, orders, restriction); failure != nil {
-			q.fail(failure)
+		if len(restrictOrders(orders, restriction)) < len(orders) {
+			q.fail(newOrderScopeError(search.id, restriction))
 			return
 		}
 		if len(orders) == 0 {
@@ -49,6 +49,8 @@ type orderSearch struct {
 	trader    protocol.TraderID
 	id        uint64
 	pageCount int
+	// restriction is a result of session.Session.GetReadAccess.
+	restriction *protocol.TraderKey
 	// rejectionCode and rejectionBatch describe the latest replacement of an unknown order. The batch is 0 if there is none.
 	rejectionCode  protocol.ResultCode
 	rejectionBatch uint64
@@ -76,7 +78,7 @@ func (s *orderSearch) handlePage(page ledgerclient.HistoryPage) {
 	for _, batch := range page.Batches {
 		status, err := s.findEnd(batch)
 		if err != nil || status != nil {
-			onRead(s.query, s.replyStatus)(status, err)
+			onRead(s.query, s.replyWithinScope)(status, err)
 			return
 		}
 		if !hadRejection {
@@ -93,10 +95,10 @@ func (s *orderSearch) handlePage(page ledgerclient.HistoryPage) {
 	if hadRejection && nextBatch == 0 {
 		status.State = kiwarav1.OrderState_ORDER_STATE_REJECTED
 	}
-	s.replyStatus(status)
+	s.replyWithinScope(status)
 }
 
-// findEnd returns the last end of an order in batch, or nil. A trader's parts start at its own shard.
+// findEnd returns the last end of an order in batch, or nil.
 func (s *orderSearch) findEnd(batch *ledgerclient.Batch) (status *kiwarav1.OrderStatus, err error) {
 	visitRecord := func(_ *protocol.Section, record *protocol.Record) {
 		if record.Kind == protocol.RecordOrderRejected && record.Rejection.Operation == protocol.OperationReplaceOrder && record.Rejection.Code == protocol.ResultUnknownOrder {
@@ -108,11 +110,17 @@ func (s *orderSearch) findEnd(batch *ledgerclient.Batch) (status *kiwarav1.Order
 			status = end
 		}
 	}
+	err = s.visitRecords(batch, visitRecord)
+	return status, err
+}
+
+// visitRecords visits the trader's parts in order, which starts at its own shard.
+func (s *orderSearch) visitRecords(batch *ledgerclient.Batch, visit func(*protocol.Section, *protocol.Record)) (err error) {
 	homeShard := protocol.ShardOf(s.trader, len(batch.Slices))
 	for part := range batch.Slices {
-		err = cmp.Or(err, protocol.VisitRecords(batch.Slices[(homeShard+part)%len(batch.Slices)], visitRecord))
+		err = cmp.Or(err, protocol.VisitRecords(batch.Slices[(homeShard+part)%len(batch.Slices)], visit))
 	}
-	return status, err
+	return err
 }
 
 // convertOrderEnd returns nil unless record completes, closes or rejects an order.

@@ -10,7 +10,7 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// Each function takes a result of session.Session.GetReadAccess, and restricts nothing if that is nil.
+// Each check and filter takes a result of session.Session.GetReadAccess, and restricts nothing if that is nil.
 
 // restrictTrader returns the part of trader that restriction may read. It copies only the fields that name no other account.
 func restrictTrader(trader ledgerrpc.Trader, restriction *protocol.TraderKey) ledgerrpc.Trader {
@@ -43,18 +43,21 @@ func checkAccounts(accounts []uint64, restriction *protocol.TraderKey) *kiwarav1
 	return nil
 }
 
-// checkHistory refuses the replies that no filter can apply to.
+// checkHistory refuses the replies that no filter can apply to. A page of only outcomes denies those that it lacks, and
+// a read-only key's filter would drop all of them.
 func checkHistory(request *kiwarav1.GetHistory, restriction *protocol.TraderKey) *kiwarav1.Error {
-	if restriction != nil && (request.Proofs || (request.SignedOutcomes && restriction.ReadOnly)) {
+	hasOtherKind := slices.ContainsFunc(request.Kinds, func(kind kiwarav1.RecordKind) bool { return kind != kiwarav1.RecordKind_RECORD_KIND_OUTCOME })
+	switch {
+	case restriction == nil:
+		return nil
+	case request.Proofs || (request.SignedOutcomes && restriction.ReadOnly):
 		return session.NewScopeError(restriction, "a proof")
+	case restriction.ReadOnly && len(request.Kinds) > 0 && !hasOtherKind:
+		return session.NewScopeError(restriction, "an envelope's outcome")
 	}
 	return nil
 }
 
-// checkOrderStatus takes the open order with id, or none. The end of an order names no account, so only keys that trade see it.
-func checkOrderStatus(id uint64, orders []ledgerrpc.OpenOrder, restriction *protocol.TraderKey) *kiwarav1.Error {
-	if restriction != nil && len(restrictOrders(orders, restriction)) == 0 && (len(orders) > 0 || restriction.ReadOnly) {
-		return session.NewScopeError(restriction, fmt.Sprint("the status of order ", id))
-	}
-	return nil
+func newOrderScopeError(id uint64, restriction *protocol.TraderKey) *kiwarav1.Error {
+	return session.NewScopeError(restriction, fmt.Sprint("the status of order ", id))
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"sort"
 	"time"
 
@@ -105,16 +106,28 @@ func (q *query) planOpenOrders(request *kiwarav1.GetOpenOrders) plan {
 	limit := int(cmp.Or(request.Limit, defaultOpenOrdersLimit))
 	restriction, failure := q.session.GetReadAccess(request.Trader)
 	buildPage := func(orders []ledgerrpc.OpenOrder) *kiwarav1.ServerMessage {
-		q.cost += rowCost * time.Duration(len(orders))
-		page := &kiwarav1.OpenOrders{Batch: q.batch, Orders: records.ConvertEach(restrictOrders(orders[:min(len(orders), limit)], restriction), records.ConvertOpenOrder)}
+		page := &kiwarav1.OpenOrders{Batch: q.batch, Orders: records.ConvertEach(orders[:min(len(orders), limit)], records.ConvertOpenOrder)}
 		if len(orders) > limit {
 			page.NextOrderId = &orders[limit].ClientOrderID
 		}
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_OpenOrders{OpenOrders: page}}
 	}
+	// One more order than the page holds tells where the next page starts. It must be in the key's scope too.
+	var selected []ledgerrpc.OpenOrder
+	var readOrders func(firstID uint64, count int)
+	readOrders = func(firstID uint64, count int) {
+		q.service.ledger.ReadOpenOrders(q.batch, protocol.TraderID(request.Trader), firstID, count, onRead(q, func(orders []ledgerrpc.OpenOrder) {
+			q.cost += rowCost * time.Duration(len(orders))
+			selected = append(selected, restrictOrders(orders, restriction)...)
+			if len(selected) > limit || len(orders) < count || orders[count-1].ClientOrderID == math.MaxUint64 {
+				replyOnRead(q, buildPage)(selected, nil)
+				return
+			}
+			readOrders(orders[count-1].ClientOrderID+1, max(count, defaultOpenOrdersLimit))
+		}))
+	}
 	return plan{cmp.Or(failure, checkPageLimit(request.Limit)), rowCost * time.Duration(limit) / 2, func() {
 		q.selectBatch(request.Batch)
-		// One more order than the page holds tells where the next page starts.
-		q.service.ledger.ReadOpenOrders(q.batch, protocol.TraderID(request.Trader), request.FirstOrderId, limit+1, replyOnRead(q, buildPage))
+		readOrders(request.FirstOrderId, limit+1)
 	}}
 }

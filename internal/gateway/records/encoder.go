@@ -164,7 +164,7 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 			break // Outcomes precede the other records of a section.
 		}
 		byteCost := filteredByteCost
-		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record, restriction) {
+		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selectsAccount(section, restriction) {
 			if e.selected.Canonical {
 				e.traderRecords = append(e.traderRecords, section.records[offset:e.getSelectedEnd()]...)
 			} else {
@@ -179,6 +179,21 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 		e.fragment.Cost += byteCost * time.Duration(reader.Offset()-offset)
 	}
 	e.err = cmp.Or(e.err, reader.Err())
+}
+
+// selectsAccount takes the section of the current record. A replacement keeps the account, so the opening that follows
+// decides for its closure. Without that closure, a read-only key could not tell a replacement from a new order with the ID.
+func (e *Encoder) selectsAccount(section *traderSection, restriction *protocol.TraderKey) bool {
+	record := &e.reader.Record
+	if e.selected.selectsAccount(record, restriction) {
+		return true
+	}
+	if e.selected.Account != nil || record.Kind != protocol.RecordOrderClosed || record.Closure.Reason != protocol.CloseReplaced {
+		return false
+	}
+	var next protocol.RecordReader
+	next.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: section.records[e.reader.Offset():]})
+	return next.Next() && next.Kind == protocol.RecordOrderOpened && e.selected.selectsAccount(&next.Record, restriction)
 }
 
 // getSelectedEnd returns the offset after the current record, or that of its extension if that is excluded.
