@@ -18,3 +18,5 @@ Spooling it for a Content-Length needs a disk, and is silent for longest.
 nginx repeats a `PUT` after an upstream error if it has another server or a reused connection. The bridge cannot recognize that, so the manual says to turn it off.
 
 **Tests.** `TestHTTPVariants` runs directly. `TestBehindNginx` repeats it through Debian's nginx with HTTP/1.0 and 1.1, and adds an idle stream, a failing statement and one whose bridge is killed. Without the reset, both looked complete over HTTP/1.0. `TestStatementSendsHeartbeatsWithinItsLines` uses virtual time.
+
+**Still open.** A repeated replace and a deliberate one have the same bytes. A read before the replace cannot tell them apart, because the first copy may still be in flight at another bridge. Only clearing could take an amendment to an order's present terms for a repetition. `TestRepeatedReplaceRestoresNoFilledQuantity` is expected to fail.

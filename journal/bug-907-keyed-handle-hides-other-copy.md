@@ -11,3 +11,17 @@
 **Cost.** Such a resolution reads one window's openings twice, and gets 503 without a second gateway's answer.
 
 **Test.** `TestKeyedOrderOfAnotherBridge`. On real processes both handles now resolve to `applied` in one batch.
+
+## Again in 0.6.0
+
+An independent tester of 0.6.0 found both this bug and 977 again: d5223ea3 had deleted their fixes and their test.
+
+**Fix.** A keyed request's handle is the envelope's, a dot, and the request's ID, account, time and a digest of its terms. Unless the envelope decides, the resolution searches the history of the serving gateways for an equal opening or debit within the key's retention.
+One find gives `applied`, and two denials the envelope's own result. `kiwara resolve` shares that code. A key whose range lacks the account is refused. The digest also fixes [bug 3103](bug-3103-conflicting-order-resolved-as-applied.md).
+
+**Rejected on paper.** Giving no handle: the manual of 0.6.0 says that a 504 without one means that the order opened. Answering `unknown` for good: the 504 of 0.6.0 says to resolve the handle, so a program may repeat that until it is definite.
+Hiding the terms in an ID prefix, as before: the SDKs would accept that handle and describe only the envelope.
+
+**Cost.** Such a search dials every serving gateway, at most eight searches at a time, and reads up to a day's movements. It gets 503 without two answers. The handle is 64 characters longer, and the SDKs and bridges of 0.6.0 refuse it. A request that is still pending can take effect after the resolution.
+
+**Tests.** `TestKeyedHandleResolvesToTheEffectOfAnEqualRequest`, `TestOneOfTwoGatewaysCannotDenyTheUseOfAKey`.

@@ -14,3 +14,7 @@ If one is a debit with that ID, it answers `applied` with that batch.
 **Cost.** Such a resolution reads a day's movements twice, and gets 503 without a second gateway's answer. With the added prefix, an envelope that was rejected as `nonce_reused` resolves to `expired`.
 
 **Test.** `TestKeyedOrderOfAnotherBridge`, "a handle resolves to the other bridge's transfer".
+
+## Again in 0.6.0
+
+d5223ea3 deleted this fix. [Bug 907](bug-907-keyed-handle-hides-other-copy.md#again-in-060) describes its successor, which `TestKeyedHandleResolvesToTheEffectOfAnEqualRequest` tests.

@@ -73,7 +73,9 @@ func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader,
 	if len(traders) > 0 {
 		trader = traders[0].ID
 	}
-	return run(ctx, &session{trading.NewService(sdk, trader), sdk})
+	service := trading.NewService(sdk, trader)
+	service.DialGateway = trading.NewGatewayDialer(sdk, traders...)
+	return run(ctx, &session{service, sdk})
 }
 
 // explainError names the flag or the command that err calls for.

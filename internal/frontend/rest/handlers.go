@@ -53,9 +53,12 @@ func executeOperation[Request trading.Request](ctx context.Context, c *call, req
 }
 
 func transferAmount(ctx context.Context, c *call, request *trading.TransferRequest) (trading.OperationResult, error) {
-	_, err := c.applyIdempotencyKey(&request.ID)
+	hasKey, err := c.applyIdempotencyKey(&request.ID)
 	if err != nil {
 		return trading.OperationResult{}, err
+	}
+	if hasKey {
+		return c.transferOnce(ctx, request)
 	}
 	return executeOperation(ctx, c, request)
 }

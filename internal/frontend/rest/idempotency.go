@@ -4,12 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/http"
 
-	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/frontend/trading"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -64,50 +63,35 @@ func (c *call) applyIdempotencyKey(id **uint64) (hasKey bool, err error) {
 	return true, nil
 }
 
-// uniqueOrderRequest is a placement that the exchange deduplicates by its ID.
-type uniqueOrderRequest struct {
-	*trading.PlaceRequest
-	// pricingErr is set if the market now gives no order. An earlier copy may have opened one nevertheless, so the request
-	// is sent without a quantity: that can only repeat the earlier order or be rejected.
-	pricingErr error
-}
-
-func (r *uniqueOrderRequest) BuildOperation(ctx context.Context, s *trading.Service) (client.Operation, error) {
-	operation, err := r.PlaceRequest.BuildOperation(ctx, s)
-	if _, isUnpriced := errors.AsType[trading.PricingError](err); isUnpriced {
-		r.pricingErr, err = err, nil
+// addKeyToHandle gives an unknown status a handle whose resolution covers every request with the key.
+func (c *call) addKeyToHandle(err error, terms *trading.KeyedTerms) error {
+	reply := describeError(err)
+	if reply.Handle == "" {
+		return err
 	}
-	return client.NewPlaceUniqueOrder(operation.Order), err
+	reply.Handle = terms.FormatHandle(reply.Handle, c.arrivalTime)
+	return reply.withMessage("the request may still take effect; send it again with its " + idempotencyHeader + ", or resolve its handle")
 }
 
-// placeUniqueOrder answers a repetition with the result of the request that opened the order.
-func (c *call) placeUniqueOrder(ctx context.Context, request *trading.PlaceRequest) (trading.OrderResult, error) {
-	unique, id := &uniqueOrderRequest{PlaceRequest: request}, *request.ID
-	operation, result, err := c.executeRequest(ctx, unique)
+// checksLimitsBeforeKeys reports whether the exchange can reject a used ID for the key's scope or the batch's limit on operations.
+func (c *call) checksLimitsBeforeKeys() bool {
+	return c.exchange.Network().RulesAt(c.exchange.SettledBatch()) <= protocol.Rules5
+}
+
+// transferOnce gives status 422, which says that the key is unused, only to a rejection that follows the key's lookup.
+func (c *call) transferOnce(ctx context.Context, request *trading.TransferRequest) (trading.OperationResult, error) {
+	if c.key.GetTradeOnly() {
+		return trading.OperationResult{}, permissionDenied.withMessage("the bridge's key is trade-only")
+	}
+	isLimitAmbiguous := c.checksLimitsBeforeKeys()
+	operation, result, err := c.executeRequest(ctx, request)
 	switch {
-	case operation == nil:
-	case result != nil && result.Codes[0] == client.ResultAlreadyApplied:
-		result, err = c.readFirstResult(ctx, request, operation.Order, result.FirstBatches[id])
-	case result != nil && unique.pricingErr != nil:
-		err = unique.pricingErr
-	case err != nil:
-		err = fmt.Errorf("order %d: %w", id, err)
+	case err == nil:
+		return trading.DescribeOperation(operation.Kind, result), nil
+	case result != nil && result.Codes[0] == protocol.ResultLimitExceeded && isLimitAmbiguous:
+		err = unavailable.withMessage(fmt.Sprintf("%v; an earlier request with this key may have paid, so send it again with the key", err))
+	case operation != nil:
+		err = c.addKeyToHandle(err, new(trading.NewTransferTerms(operation)))
 	}
-	if err != nil {
-		return trading.OrderResult{}, err
-	}
-	return c.service.DescribeOrder(ctx, id, result)
-}
-
-// readFirstResult returns the result of the request that opened the ID of order in firstBatch, if that was equal to request.
-func (c *call) readFirstResult(ctx context.Context, request *trading.PlaceRequest, order client.Order, firstBatch uint64) (*client.Result, error) {
-	result, err := c.service.ReadFirstAuction(ctx, order.ClientOrderID, firstBatch)
-	if err != nil {
-		return nil, err
-	}
-	if !request.MatchesOpening(ctx, c.cachedService, order, result.Orders[order.ClientOrderID]) {
-		message := fmt.Sprintf("a different order used this key in batch %d", firstBatch)
-		return nil, &errorReply{status: http.StatusUnprocessableEntity, Code: "idempotency_key_conflict", Message: message}
-	}
-	return result, nil
+	return trading.OperationResult{}, err
 }

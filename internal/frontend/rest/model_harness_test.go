@@ -63,6 +63,11 @@ func (c *modelClient) GetHistory(ctx context.Context, query client.HistoryQuery)
 	return c.readPage(ctx, query)
 }
 
+// modelGateway is a client of one gateway, whose history starts within every key's retention.
+type modelGateway struct{ *modelexchange.Client }
+
+func (modelGateway) FindBatch(context.Context, time.Time) (uint64, error) { return 1, nil }
+
 // modelBridge is the bridge's handler on a model exchange, in a synctest bubble.
 type modelBridge struct {
 	t       *testing.T
@@ -78,6 +83,9 @@ func startModelBridge(t *testing.T, exchange *modelexchange.Exchange) *modelBrid
 	var err error
 	b.server, err = newServer(t.Context(), b.client, trader, settlements)
 	require.NoError(t, err)
+	b.server.service.DialGateway = func(context.Context, int) (trading.GatewayReader, error) {
+		return modelGateway{exchange.Dial(client.Config{Traders: []client.Trader{trader}})}, nil
+	}
 	b.handler = b.server.newRouter()
 	return b
 }

@@ -34,6 +34,9 @@ type call struct {
 	timeout  time.Duration
 	// ticket is nil for a read.
 	ticket *ticket
+	// arrivalTime is when the body of a change had been read. hasQueried is set if a query has followed before its submission.
+	arrivalTime time.Time
+	hasQueried  bool
 }
 
 type (

@@ -56,8 +56,8 @@ type server struct {
 	marketStreams chan struct{}
 	// caughtUp is closed once the reads include every batch that an earlier process can have seen.
 	caughtUp chan struct{}
-	// isReadOnly describes the key, whose restrictions never change.
-	isReadOnly bool
+	// key has the restrictions of the bridge's key, which never change. It may be nil if there is none.
+	key *kiwarav1.TraderKey
 }
 
 // newServer loads what requests need for their operations. The settlement stream of exchange must go to settlements.
@@ -77,7 +77,7 @@ func newServer(lifetime context.Context, exchange exchange, trader client.Trader
 	if err != nil {
 		return nil, err
 	}
-	s.isReadOnly = trading.IsReadOnly(state, trader.Key.PublicKey())
+	s.key = trading.FindKey(state, trader.Key.PublicKey())
 	go s.catchUp()
 	return s, nil
 }
@@ -101,6 +101,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	s.service.DialGateway = trading.NewGatewayDialer(sdk, options.Trader)
 	rules := sdk.Network().RulesAt(sdk.SettledBatch() + 1)
 	if rules < protocol.Rules5 {
 		options.Logger.Warn("replaces and orders with an idempotency key fail until the network is amended", "rules_version", rules, "required_rules_version", protocol.Rules5)
@@ -204,7 +205,7 @@ func (s *server) newRouter() *http.ServeMux {
 }
 
 func (r *route) serveCall(c *call) error {
-	if c.isReadOnly && r.method != http.MethodGet {
+	if c.key.GetReadOnly() && r.method != http.MethodGet {
 		return permissionDenied.withMessage("the bridge's key is read-only")
 	}
 	body, err := io.ReadAll(io.LimitReader(c.request.Body, r.maxBodyBytes+1))
@@ -212,7 +213,7 @@ func (r *route) serveCall(c *call) error {
 		return fmt.Errorf("request body: %w", err)
 	}
 	if r.method != http.MethodGet {
-		c.ticket = c.tickets.takeTicket()
+		c.ticket, c.arrivalTime = c.tickets.takeTicket(), time.Now()
 		defer func() { c.ticket.release() }() // This precedes the error's reply, which blocks while the client does not read.
 	}
 	values, err := r.readValues(c.request, body)

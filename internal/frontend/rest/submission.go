@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/frontend/trading"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 // The SDK applies submissions in their order, and alone holds and resends them. The bridge extends that order to the
@@ -55,6 +56,46 @@ func (t *ticket) release() {
 	}
 }
 
+// limitToDelivery returns a context that also ends when the SDK would refuse the change, had it been submitted on arrival.
+func (c *call) limitToDelivery(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(ctx, c.arrivalTime.Add(clientcore.DeliveryTimeout))
+}
+
+// runQueries takes the queries that precede a submission. Their time counts against its delivery timeout.
+func (c *call) runQueries(ctx context.Context, run func(context.Context) error) error {
+	c.hasQueried = true
+	ctx, cancel := c.limitToDelivery(ctx)
+	defer cancel()
+	err := run(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("nothing was sent, because no gateway sent the market or the catalog in time: %w", err)
+	}
+	return err
+}
+
+// waitSettled withdraws a submission that followed a query if it is still unsent at the end of the delivery timeout.
+func (c *call) waitSettled(ctx context.Context, submitted submission) (*client.Result, error) {
+	if !c.hasQueried {
+		return submitted.WaitSettled(ctx)
+	}
+	delivering, cancel := c.limitToDelivery(ctx)
+	defer cancel()
+	result, deliveryErr := submitted.WaitSettled(delivering)
+	if !hasStatus(deliveryErr, client.StatusUnknown) {
+		return result, deliveryErr
+	}
+	result, err := submitted.WaitSettled(ctx)
+	if hasStatus(err, client.StatusRefused) { // A later seal omits operations that have a handle, but the earlier one can still take effect.
+		return nil, deliveryErr
+	}
+	return result, err
+}
+
+func hasStatus(err error, status client.Status) bool {
+	failure, isFailure := errors.AsType[*client.EnvelopeError](err)
+	return isFailure && failure.Status == status
+}
+
 // readMarkets reads the markets that price or size the orders among requests. Such a change arrives after that, so it takes a new ticket.
 func (c *call) readMarkets(ctx context.Context, requests ...trading.Request) error {
 	var hasRead bool
@@ -64,7 +105,8 @@ func (c *call) readMarkets(ctx context.Context, requests ...trading.Request) err
 			continue
 		}
 		c.ticket.release()
-		if err := placement.ReadMarket(ctx, c.service); err != nil {
+		err := c.runQueries(ctx, func(ctx context.Context) error { return placement.ReadMarket(ctx, c.service) })
+		if err != nil {
 			if len(requests) > 1 {
 				err = fmt.Errorf("operations[%d]: %w", index, err)
 			}
@@ -87,7 +129,10 @@ func (c *call) submitInOrder(ctx context.Context, build buildFunc) ([]client.Ope
 	operations, err := build(ctx, c.cachedService)
 	if errors.Is(err, trading.ErrNotCached) {
 		heldTicket.release()
-		operations, err = build(ctx, c.service)
+		err = c.runQueries(ctx, func(ctx context.Context) (err error) {
+			operations, err = build(ctx, c.service)
+			return err
+		})
 		heldTicket = c.tickets.takeTicket()
 	}
 	defer heldTicket.release()
@@ -114,7 +159,7 @@ func (c *call) executeOperations(ctx context.Context, build buildFunc) ([]client
 	if err != nil {
 		return nil, nil, err
 	}
-	result, err := submitted.WaitSettled(ctx)
+	result, err := c.waitSettled(ctx, submitted)
 	return operations, result, c.service.ExplainRejection(err, operations)
 }
 

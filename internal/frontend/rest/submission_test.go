@@ -14,6 +14,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/frontend/trading"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/lab/modelexchange"
 )
 
@@ -156,5 +157,57 @@ func TestStatementSendsHeartbeatsWithinItsLines(t *testing.T) {
 			return page, nil
 		}
 		b.startRequest("GET /v1/statement", "").expectReply(200, `^  ({.*}\n)+{.*}  \n$`)
+	})
+}
+
+func TestQueriesCountAgainstTheDeliveryTimeout(t *testing.T) {
+	for _, line := range []string{testOrder, `POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","market":true}`} {
+		t.Run(line, func(t *testing.T) {
+			runModel(t, func(t *testing.T, _ *modelexchange.Exchange, b *modelBridge) {
+				b.forgetCatalog()
+				startTime := time.Now()
+				b.startRequest(line, "").expectReply(503, `nothing was sent`)
+				require.Equal(t, 5*time.Second, time.Since(startTime))
+			})
+		})
+	}
+}
+
+// unsentSubmission stays in the SDK's queue until its caller stops waiting.
+type unsentSubmission struct{}
+
+func (unsentSubmission) WaitSettled(ctx context.Context) (*client.Result, error) {
+	<-ctx.Done()
+	return nil, &client.EnvelopeError{Status: client.StatusRefused, Cause: ctx.Err()}
+}
+
+type holdingExchange struct{ exchange }
+
+func (holdingExchange) SubmitOperations(client.TraderID, []client.Operation) (submission, error) {
+	return unsentSubmission{}, nil
+}
+
+func TestSubmissionGetsTheRestOfTheDeliveryTimeout(t *testing.T) {
+	runModel(t, func(t *testing.T, _ *modelexchange.Exchange, b *modelBridge) {
+		answerReloads := b.forgetCatalog()
+		b.server.exchange = holdingExchange{b.server.exchange}
+		startTime := time.Now()
+		call := b.startRequest(testOrder, "")
+		time.Sleep(4 * time.Second)
+		answerReloads()
+		call.expectReply(503, `"refused"`)
+		require.Equal(t, 5*time.Second, time.Since(startTime))
+	})
+}
+
+// A proxy repeats a PUT whose connection has failed.
+func TestRepeatedReplaceRestoresNoFilledQuantity(t *testing.T) {
+	runModel(t, func(t *testing.T, exchange *modelexchange.Exchange, b *modelBridge) {
+		b.startRequest(formatOrder(`"id":7`), "").expectReply(200, `"open"`)
+		b.startRequest("PUT /v1/orders/7 "+testReplacement, "").expectReply(200, `"open":"3"`)
+		b.startRequest(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","account":3,"quantity":"2","price":"1"}`, "").expectReply(200, `"filled"`)
+		<-b.startRequest("PUT /v1/orders/7 "+testReplacement, "").done
+		openLots := exchange.ListOpenOrders(modelTrader)[0].Remaining
+		knownissue.ExpectFailure(t, 1212, func(t testing.TB) { require.EqualValues(t, 1, openLots) })
 	})
 }

@@ -72,6 +72,9 @@ func (s *Service) getAllBalances(ctx context.Context) (reply *kiwarav1.Balances,
 		if err != nil || reply != nil && len(all.Rows) == len(accounts) {
 			return reply, err
 		}
+		if len(all.Rows) == 0 { // A key's range can hold only future accounts.
+			return &kiwarav1.Balances{Batch: all.Batch}, nil
+		}
 		accounts = accounts[:0]
 		for _, row := range all.Rows {
 			accounts = append(accounts, row.Account)
@@ -122,4 +125,19 @@ func HasPartialScope(trader *kiwarav1.Trader, key client.PublicKey) bool {
 // HasAllAccounts reports whether scope, which is nil for a key without one, has every possible account.
 func HasAllAccounts(scope *kiwarav1.KeyScope) bool {
 	return scope == nil || scope.FirstAccount == 0 && client.AccountID(scope.LastAccount) == client.LastAccountID
+}
+
+// HasAccount reports whether scope, which is nil for a key without one, has account.
+func HasAccount(scope *kiwarav1.KeyScope, account client.AccountID) bool {
+	return scope == nil || scope.FirstAccount <= uint64(account) && uint64(account) <= scope.LastAccount
+}
+
+// FindKey returns the element of trader.Keys for key, or nil.
+func FindKey(trader *kiwarav1.Trader, key client.PublicKey) *kiwarav1.TraderKey {
+	for _, other := range trader.Keys {
+		if bytes.Equal(other.Key, key[:]) {
+			return other
+		}
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ type Exchange interface {
 	NewOrderID() uint64
 	Network() *client.Network
 	SettledBatch() uint64
+	ListServingGateways() []int
 	CheckNotLost(batch uint64) error
 
 	GetProgress(ctx context.Context) (*kiwarav1.Progress, error)

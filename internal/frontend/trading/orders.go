@@ -116,7 +116,7 @@ var orderEventKinds = []client.RecordKind{client.RecordOrderOpened, client.Recor
 // ReadFirstAuction returns the result of the first order with id that batch opened. Its error is an *IncompleteResultError.
 func (s *Service) ReadFirstAuction(ctx context.Context, id, batch uint64) (*client.Result, error) {
 	if batch == 0 {
-		return nil, &IncompleteResultError{id, batch, errOmittedOpening}
+		return nil, &IncompleteResultError{id, batch, ErrOmittedOpening}
 	}
 	// NewestFirst lets the range start directly after the batches that a recovery skipped.
 	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: batch, LastBatch: batch, NewestFirst: true, ClientOrderID: &id, Kinds: orderEventKinds}
@@ -129,7 +129,7 @@ func (s *Service) ReadFirstAuction(ctx context.Context, id, batch uint64) (*clie
 	}
 	index := slices.IndexFunc(records, func(record client.Record) bool { return record.Kind == client.RecordOrderOpened })
 	if index < 0 {
-		return nil, &IncompleteResultError{id, batch, errOmittedOpening}
+		return nil, &IncompleteResultError{id, batch, ErrOmittedOpening}
 	}
 	result := &client.Result{Batch: batch, Orders: map[uint64]client.Order{id: records[index].Order}}
 	for _, record := range records[index+1:] {

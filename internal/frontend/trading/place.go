@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -164,35 +163,4 @@ func (l listing) parseNotional(text string) (int64, error) {
 		return 0, newFieldError("notional", "is invalid: %v", err)
 	}
 	return units, nil
-}
-
-// MatchesOpening reports whether an earlier copy of r can have opened first. order is that of this copy's BuildOperation.
-// What depends on a copy's arrival is not compared, and no record has PostOnly.
-func (r *PlaceRequest) MatchesOpening(ctx context.Context, s *Service, order, first client.Order) bool {
-	order.ExpiryMS, order.PostOnly = first.ExpiryMS, false
-	if r.Market && first.TimeInForce != client.GoodTillCancelled {
-		order.Price, order.TimeInForce = first.Price, first.TimeInForce
-	}
-	if r.CallOnly {
-		order.TimeInForce = client.GoodTillTime
-	}
-	order.Quantity = first.Quantity
-	return order == first && r.matchesQuantity(ctx, s, &first)
-}
-
-// matchesQuantity accepts a notional if some fee rate makes it buy the quantity of first at its limit.
-func (r *PlaceRequest) matchesQuantity(ctx context.Context, s *Service, first *client.Order) bool {
-	instrument, err := s.getListing(ctx, first.Instrument)
-	if err != nil || first.Price < 1 {
-		return false
-	}
-	if r.Notional == "" {
-		lots, err := instrument.ParseQuantity(r.Quantity)
-		return err == nil && lots == first.Quantity
-	}
-	notional, err := instrument.parseNotional(r.Notional)
-	countLots := func(feeRatePPM uint32) int64 {
-		return client.CountAffordableLots(notional, first.Price, instrument.TickUnits, feeRatePPM)
-	}
-	return err == nil && first.Quantity >= countLots(protocol.MaxFeeRatePPM) && first.Quantity <= countLots(0)
 }

@@ -9,7 +9,8 @@ import (
 	"kiwara.example/kiwara/client"
 )
 
-var errOmittedOpening = errors.New("the gateway omitted its opening")
+// ErrOmittedOpening is the Cause of an IncompleteResultError whose opening the gateway has withheld, as it does outside a key's scope.
+var ErrOmittedOpening = errors.New("the gateway omitted its opening")
 
 // IncompleteResultError reports a request that took effect in Batch, but whose reply needs a read that failed.
 // It hides the type of Cause, which would say that nothing took effect.
@@ -46,7 +47,7 @@ func (s *Service) DescribeOrder(ctx context.Context, id uint64, result *client.R
 func (s *Service) describeFilledOrder(ctx context.Context, id uint64, fill client.Fill, result *client.Result) (OrderResult, error) {
 	order := result.Orders[id]
 	if order.Quantity == 0 {
-		return OrderResult{}, &IncompleteResultError{id, result.Batch, errOmittedOpening}
+		return OrderResult{}, &IncompleteResultError{id, result.Batch, ErrOmittedOpening}
 	}
 	instrument, err := s.getListing(ctx, order.Instrument)
 	if err != nil {
@@ -118,12 +119,28 @@ type Resolution struct {
 	Creation
 }
 
-// Resolve waits until the envelope that handle names has an outcome or has expired.
+// Resolve waits until the envelope that handle names has an outcome or has expired. A keyed handle needs s.DialGateway.
 func (s *Service) Resolve(ctx context.Context, handle client.Handle) (Resolution, error) {
-	resolution, err := s.Client.Resolve(ctx, handle)
+	envelope, keyed, err := splitHandle(handle)
+	if err != nil {
+		return Resolution{}, err
+	}
+	resolution, err := s.resolveEnvelope(ctx, envelope)
+	if err == nil && keyed != nil {
+		resolution, err = s.resolveKey(ctx, keyed, resolution)
+	}
+	if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure {
+		failure.Handle = handle
+	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		return Resolution{}, fmt.Errorf("the status is still unknown: %w", err)
-	} else if err != nil {
+		err = fmt.Errorf("the status is still unknown: %w", err)
+	}
+	return resolution, err
+}
+
+func (s *Service) resolveEnvelope(ctx context.Context, handle client.Handle) (Resolution, error) {
+	resolution, err := s.Client.Resolve(ctx, handle)
+	if err != nil {
 		return Resolution{}, err
 	}
 	result := resolution.Status.String()

@@ -23,9 +23,13 @@ type Service struct {
 	Client Exchange
 	// Trader is unused by the reads of public data.
 	Trader client.TraderID
+	// DialGateway is used only to resolve a keyed handle.
+	DialGateway GatewayDialer
 
 	*cache
 	usesOnlyCache bool
+	// keySearches has one element for each search in progress.
+	keySearches chan struct{}
 }
 
 // cache holds what never changes once it exists.
@@ -39,7 +43,7 @@ type cache struct {
 
 // NewService makes no request.
 func NewService(exchange Exchange, trader client.TraderID) *Service {
-	s := &Service{Client: exchange, Trader: trader, cache: &cache{}}
+	s := &Service{Client: exchange, Trader: trader, cache: &cache{}, keySearches: make(chan struct{}, maxKeySearches)}
 	s.catalog.Store(&client.Catalog{})
 	return s
 }
