@@ -10,6 +10,6 @@
 
 **Cost.** A small page can scan all of the trader's open orders, and is charged for them.
 
-**Open.** A trade-only key still gets the outcomes, rejections and closures of all accounts. It needs its own, and those records name no account.
+**Open.** A trade-only key still gets the outcomes, rejections and closures of all accounts. It needs its own, and those records name no account. `TestTradeOnlyKeyGetsNoClosureOfAnotherAccount` is expected to fail.
 
 **Test.** `TestPagesOfOpenOrdersNameNoOrderOutsideTheScope`.
