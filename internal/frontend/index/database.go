@@ -26,11 +26,24 @@ type dialect struct {
 	statementRows int
 	// readIsolation gives all reads of a transaction one snapshot.
 	readIsolation sql.IsolationLevel
+	// columnQuery lists the name, the type and the NOT NULL constraint of each column of the table $1, in the schema where CREATE TABLE would put it.
+	columnQuery string
+	// schemaLock makes concurrent starts inspect and create the tables in turn. It is empty if every write transaction is exclusive.
+	schemaLock string
 }
 
 var (
-	postgres = dialect{driver: "pgx", decimalType: "NUMERIC", statementRows: 512, readIsolation: sql.LevelRepeatableRead}
-	sqlite   = dialect{driver: "sqlite", decimalType: "TEXT", statementRows: 8}
+	postgres = dialect{
+		driver: "pgx", decimalType: "NUMERIC", statementRows: 512, readIsolation: sql.LevelRepeatableRead,
+		columnQuery: `SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute
+			JOIN pg_class ON pg_class.oid = attrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+			WHERE nspname = current_schema() AND relname = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`,
+		schemaLock: "SELECT pg_advisory_xact_lock(hashtext('kiwara index schema'))",
+	}
+	sqlite = dialect{
+		driver: "sqlite", decimalType: "TEXT", statementRows: 8,
+		columnQuery: `SELECT name, type, "notnull" FROM pragma_table_info($1) ORDER BY cid`,
+	}
 )
 
 // transactionTimeout ends the wait for a database that has become silent.

@@ -54,6 +54,8 @@ type exchange interface {
 // follower keeps some tables complete up to its cursor.
 type follower interface {
 	getCursorName() string
+	// checkOwnership fails if another application has created a table that the follower writes. It must precede the creation of the cursor.
+	checkOwnership(ctx context.Context, t *transaction) error
 	// followBatches starts at the stored cursor, and runs until an error. It calls onCommit after each transaction.
 	followBatches(ctx context.Context, exchange exchange, onCommit func()) error
 	// deleteRowsAfter deletes at least the rows after lastBatch, and returns the batch up to which the tables are still complete.
@@ -119,11 +121,16 @@ func (i *indexer) runFollowers(ctx context.Context) error {
 }
 
 func (i *indexer) createCursors(ctx context.Context) error {
-	return i.database.runWrite(ctx, func(t *transaction) (err error) {
-		for index := 0; index < len(i.followers) && err == nil; index++ {
-			err = t.createCursor(ctx, i.followers[index].getCursorName(), i.AfterBatch)
+	return i.database.runWrite(ctx, func(t *transaction) error {
+		for _, current := range i.followers {
+			if err := current.checkOwnership(ctx, t); err != nil {
+				return err
+			}
+			if err := t.createCursor(ctx, current.getCursorName(), i.AfterBatch); err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
 }
 

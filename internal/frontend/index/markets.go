@@ -113,16 +113,36 @@ func (b *candleBuilder) loadCatalog(ctx context.Context) error {
 			markets.addRow(instrument.Symbol, catalog.Assets[instrument.Base].Symbol, catalog.Assets[instrument.Quote].Symbol)
 		}
 	}
-	isFirst := b.catalog == nil
+	// A catalog from before the cursor may lack markets that were listed in between.
+	deletesUnlisted := b.catalog == nil && catalog.Batch >= b.position.batch
 	b.catalog = catalog
 	return b.database.runWrite(ctx, func(t *transaction) error {
-		if isFirst {
-			if _, err := t.ExecContext(ctx, "DELETE FROM markets"); err != nil {
+		if deletesUnlisted {
+			if err := t.deleteUnlistedMarkets(ctx, catalog); err != nil {
 				return err
 			}
 		}
 		return t.insertRows(ctx, markets)
 	})
+}
+
+// deleteUnlistedMarkets keeps the rows of the markets in catalog, to which a user's foreign keys may refer.
+func (t *transaction) deleteUnlistedMarkets(ctx context.Context, catalog *client.Catalog) error {
+	var unlisted []string
+	err := t.readRows(ctx, "SELECT symbol FROM markets", nil, func(rows *sql.Rows) error {
+		var symbol string
+		if err := rows.Scan(&symbol); err != nil {
+			return err
+		}
+		if _, err := catalog.FindInstrument(symbol); err != nil {
+			unlisted = append(unlisted, symbol)
+		}
+		return nil
+	})
+	for i := 0; i < len(unlisted) && err == nil; i++ {
+		_, err = t.ExecContext(ctx, "DELETE FROM markets WHERE symbol = $1", unlisted[i])
+	}
+	return err
 }
 
 // followCatalog adds batches until one lists a market. IDs are consecutive, so a subscription to the next one shows that batch.

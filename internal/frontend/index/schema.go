@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -48,7 +49,7 @@ var (
 		{"trader", integerColumn}, {"batch", integerColumn}, {"sequence", integerColumn}, {"time_ms", integerColumn}, {"id", "TEXT"}, {"account", integerColumn},
 		{"type", textColumn}, {"asset", textColumn}, {"amount", decimalColumn}, {"counterparty", "BIGINT"}, {"reference", "TEXT"},
 	}}
-	marketTable = &table{"markets", 1, keepOnConflict, []column{{"symbol", textColumn}, {"base", textColumn}, {"quote", textColumn}}}
+	marketTable = &table{"markets", 1, replaceOnConflict, []column{{"symbol", textColumn}, {"base", textColumn}, {"quote", textColumn}}}
 	// The key of candleTable keeps the rows that change together on the same pages.
 	candleTable = &table{"candles", 3, replaceOnConflict, []column{
 		{"minutes", integerColumn}, {"start_ms", integerColumn}, {"symbol", textColumn},
@@ -74,6 +75,8 @@ func joinColumns(columns []column, format func(column) string) string {
 
 func getName(named column) string { return named.name }
 
+func formatColumn(defined column) string { return defined.name + " " + defined.definition }
+
 func (t *table) listColumns() string { return joinColumns(t.columns, getName) }
 
 func (t *table) formatConflictClause() string {
@@ -88,24 +91,30 @@ func (t *table) formatConflictClause() string {
 	}
 }
 
-func (t *table) formatCreation(decimalType string) string {
-	definitions := joinColumns(t.columns, func(defined column) string {
-		return defined.name + " " + strings.Replace(defined.definition, "DECIMAL", decimalType, 1)
-	})
-	return fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (%s, PRIMARY KEY (%s))", t.name, definitions, joinColumns(t.columns[:t.keyCount], getName))
+// resolveColumns returns the columns with decimalType in the definition of each decimalColumn.
+func (t *table) resolveColumns(decimalType string) []column {
+	columns := slices.Clone(t.columns)
+	for i := range columns {
+		columns[i].definition = strings.Replace(columns[i].definition, "DECIMAL", decimalType, 1)
+	}
+	return columns
 }
 
-// createSchema fails, and changes nothing, if the tables belong to another network or release.
+func (t *table) formatCreation(decimalType string) string {
+	definitions := joinColumns(t.resolveColumns(decimalType), formatColumn)
+	return fmt.Sprintf("CREATE TABLE %s (%s, PRIMARY KEY (%s))", t.name, definitions, joinColumns(t.columns[:t.keyCount], getName))
+}
+
+// createSchema fails, and changes nothing, if the tables belong to another application, network or release.
 func (d *database) createSchema(ctx context.Context, networkID string) error {
 	return d.runWrite(ctx, func(t *transaction) error {
-		var statements []string
-		for _, created := range tables {
-			statements = append(statements, created.formatCreation(d.decimalType))
-		}
-		for _, statement := range append(statements, candleIndex) {
-			if _, err := t.ExecContext(ctx, statement); err != nil {
+		if t.schemaLock != "" {
+			if _, err := t.ExecContext(ctx, t.schemaLock); err != nil {
 				return err
 			}
+		}
+		if err := t.createMissingTables(ctx); err != nil {
+			return err
 		}
 		if err := t.insertRows(ctx, rowSet{sourceTable, []any{0, schemaVersion, networkID}}); err != nil {
 			return err
