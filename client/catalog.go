@@ -43,6 +43,8 @@ type Instrument struct {
 	BandPPM       uint32
 	// Pause is the time from a move beyond the band to the reopening auction.
 	Pause time.Duration
+	// Calendar is 0 for none.
+	Calendar uint8
 	// Phase lasts until the Unix time PhaseEndMS, unless that is 0.
 	Phase      Phase
 	PhaseEndMS int64
@@ -73,6 +75,7 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 		listed.Halted, listed.Delisted, listed.FeeFirstBatch = instrument.Halted, instrument.Delisted, instrument.FeeFirstBatch
 		listed.PriceStep, listed.MaxOrderValue = max(1, instrument.PriceStep), instrument.MaxOrderValue
 		listed.BandPPM, listed.Pause = instrument.BandPpm, time.Duration(instrument.PauseMs)*time.Millisecond
+		listed.Calendar = uint8(instrument.Calendar)
 		listed.Phase, listed.PhaseEndMS = Phase(instrument.Phase.GetPhase()), instrument.Phase.GetEndMs()
 		catalog.Instruments, catalog.instrumentsBySymbol[definition.Symbol] = append(catalog.Instruments, listed), listed
 	}
