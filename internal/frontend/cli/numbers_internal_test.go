@@ -37,7 +37,7 @@ func TestSettingsAndSchedulesAcceptDays(t *testing.T) {
 	require.EqualValues(t, 86_400_000, durationMS)
 
 	now := time.Unix(1_000_000, 0)
-	times, err := expandTime("+2d", now, nil)
+	start, _, err := parseScheduleTime("+2d", now)
 	require.NoError(t, err)
-	require.Equal(t, []time.Time{now.Add(48 * time.Hour)}, times)
+	require.Equal(t, now.Add(48*time.Hour), start)
 }
