@@ -25,5 +25,6 @@ func (c *restCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return rest.Run(ctx, rest.Options{Network: network, Trader: trader, Endpoint: endpoint, Token: c.Token, Logger: slog.Default()})
+	seenCuts := rest.NewSeenCutStore(c.Network, network, trader.ID, c.Listen, slog.Default())
+	return rest.Run(ctx, rest.Options{Network: network, Trader: trader, Endpoint: endpoint, SeenCuts: seenCuts, Token: c.Token, Logger: slog.Default()})
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -54,6 +55,15 @@ func TestClientsStopOnANetworkThatIsRestoredFromBackups(t *testing.T) {
 	fixBridge.Kill()
 	balances := fmt.Sprintf("balances --network %s --trader 1 --key 1.key", running.NetworkPath())
 	s.RequireSuccess("%s", balances)
+	restAddress := clustertest.FindFreeAddress(t)
+	restCommand := fmt.Sprintf("rest --network %s --trader 1 --key 1.key --token 0123456789abcdef --listen %s", running.NetworkPath(), restAddress)
+	restBridge, _ := s.StartCommand("%s", restCommand)
+	require.Eventually(t, func() bool {
+		response, err := http.Get("http://" + restAddress)
+		return err == nil && response.Body.Close() == nil
+	}, time.Minute, 50*time.Millisecond)
+	require.NoError(t, restBridge.Process.Kill())
+	require.Error(t, restBridge.Wait())
 	restartAfter(running.Rollback)
 
 	select {
@@ -73,6 +83,7 @@ func TestClientsStopOnANetworkThatIsRestoredFromBackups(t *testing.T) {
 	s.RequireFailure("were restored from backups", "%s", fixBridge.FormatCommand())
 	for range 2 {
 		s.RequireFailure("were restored from backups", "%s", balances)
+		s.RequireFailure("were restored from backups", "%s", restCommand)
 	}
 	_, err = dialClient(seenBeforeBackup)
 	require.NoError(t, err)

@@ -39,6 +39,8 @@ type Options struct {
 	Network  *client.Network
 	Trader   client.Trader
 	Endpoint *listener.Endpoint
+	// SeenCuts lets the bridge detect that the nodes were restored while it was down.
+	SeenCuts *SeenCutStore
 	// Token must be the bearer token of each request.
 	Token  string
 	Logger *slog.Logger
@@ -90,7 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	settlements := newSettlementSignal()
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	sdk, err := client.Dial(connecting, client.Config{
+	sdk, err := options.SeenCuts.dialGateway(connecting, client.Config{
 		Network: options.Network, Traders: []client.Trader{options.Trader}, OnSettlement: settlements.handleSettlement, HoldsDuringOverload: true,
 	})
 	if err != nil {
@@ -111,12 +113,13 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Logger.Info("serving HTTP", "address", socket.Addr().String())
 	httpServer := s.newHTTPServer(options.Token)
+	httpServer.Handler = options.SeenCuts.wrapHandler(httpServer.Handler, sdk.GetSeenCut)
 	failure := make(chan error, 1)
 	go func() { failure <- httpServer.Serve(socket) }()
 	select {
 	case err = <-failure:
 	case <-sdk.Done():
-		err = sdk.Err()
+		err = options.SeenCuts.explainFailure(sdk.Err())
 	case <-ctx.Done():
 	}
 	// Closing the client gives the requests that are still pending their handles.
