@@ -106,6 +106,7 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 	case peers.KindConsensus:
 		return m.orderer.HandleMessage(from.Index, message.Payload)
 	case peers.KindReport:
+		m.guard.RecordReporter(from.Index)
 		m.fetcher.ScheduleScan()
 		return m.reporter.HandleReport(from.Index, message.Payload, m.orderer.ObserveActivity)
 	case peers.KindProbe:

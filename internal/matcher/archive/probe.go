@@ -51,7 +51,7 @@ func (p *Probe) IsComplete() bool { return !p.isSearching() && !p.needsAnswer }
 
 func (p *Probe) isSearching() bool { return p.pendingCount > 0 && !p.hasTimedOut }
 
-// RecordBatchTime takes the time of the newest result that the matcher or a ledger node has, or 0.
+// RecordBatchTime takes the time of the newest result that the matcher or a ledger node has, or 0, once a correct matcher is signing.
 func (p *Probe) RecordBatchTime(timeMS int64) {
 	if p.needsAnswer && p.environment != nil && p.environment.WallClock().Sub(time.UnixMilli(timeMS)) <= maxRecentBatchAge {
 		p.needsAnswer = false
@@ -63,7 +63,7 @@ func (p *Probe) DescribeWait() string {
 	if p.isSearching() {
 		return "searching the archive for later batches"
 	}
-	return fmt.Sprintf("waiting for one of the archive's stores, because no node has a batch of the last %v and their disks may be empty or old: %v",
+	return fmt.Sprintf("waiting for one of the archive's stores, because too few running matchers confirm a batch of the last %v, and the disks may be empty or old: %v",
 		maxRecentBatchAge, cmp.Or(p.lastErr, fmt.Errorf("no answer from %v", p.stores)))
 }
 

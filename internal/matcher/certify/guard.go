@@ -25,6 +25,8 @@ type Guard struct {
 	closedBatch uint64
 	// reproducedBatch is the batch of the last Survey.LatestHeader that the matcher has reached without a mismatch.
 	reproducedBatch uint64
+	// reporters holds the matchers that have sent a report since the start, which their own Guard has permitted.
+	reporters map[int]bool
 }
 
 // ArchiveProbe is what a starting matcher has found in its stores.
@@ -32,7 +34,7 @@ type ArchiveProbe interface {
 	IsComplete() bool
 	// DescribeWait returns why IsComplete is false.
 	DescribeWait() string
-	// RecordBatchTime takes the time of the newest result that the matcher or a ledger node has, or 0.
+	// RecordBatchTime takes the time of the newest result that the matcher or a ledger node has, or 0. A recent one replaces the answer of a store.
 	RecordBatchTime(timeMS int64)
 	CertifiedBatch() uint64
 	// DescribeObject returns the name and the store of the object that certifies CertifiedBatch.
@@ -43,7 +45,7 @@ type ArchiveProbe interface {
 func NewGuard(network *protocol.Network, index int, key *signature.PrivateKey, survey *feed.Survey, archive ArchiveProbe, onDiverged func(batch uint64, cause error)) *Guard {
 	return &Guard{
 		network: network, index: index, key: key, survey: survey, archive: archive, onDiverged: onDiverged,
-		ownHeaders: make([]protocol.ResultHeader, 2*network.Parameters.MaxUnsettledBatches),
+		ownHeaders: make([]protocol.ResultHeader, 2*network.Parameters.MaxUnsettledBatches), reporters: map[int]bool{},
 	}
 }
 
@@ -82,12 +84,18 @@ func (g *Guard) RecordResult(header protocol.ResultHeader) {
 	g.ownHeaders[header.Batch%uint64(len(g.ownHeaders))] = header
 }
 
+// RecordReporter takes the sender of each report.
+func (g *Guard) RecordReporter(matcher int) { g.reporters[matcher] = true }
+
 // RecordProgress reports a divergence if the matcher's result differs from the ledger's. It compares no
 // result that precedes ownHeaders or a restored state, because a quorum has certified a later one.
 func (g *Guard) RecordProgress(closedBatch, clearedBatch uint64) {
 	g.closedBatch = closedBatch
 	expected := g.survey.LatestHeader()
-	g.archive.RecordBatchTime(max(expected.TimeMS, g.ownHeaders[clearedBatch%uint64(len(g.ownHeaders))].TimeMS))
+	// A recent batch may be that of a recent backup, unless a correct matcher is signing.
+	if len(g.reporters) > g.network.MaxFaulty() {
+		g.archive.RecordBatchTime(max(expected.TimeMS, g.ownHeaders[clearedBatch%uint64(len(g.ownHeaders))].TimeMS))
+	}
 	if expected.Batch == g.reproducedBatch || expected.Batch > clearedBatch {
 		return
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // restartAfterOutage stops every node for outage, and starts the matchers, each with the stores, and the ledger nodes.
-func (c *testCluster) restartAfterOutage(outage time.Duration) (matchers []*matcher.Matcher) {
+func (c *testCluster) restartAfterOutage(outage time.Duration) []*matcher.Matcher {
 	for _, id := range c.Network.ListNodes() {
 		c.StopNode(id)
 	}
@@ -28,7 +28,12 @@ func (c *testCluster) restartAfterOutage(outage time.Duration) (matchers []*matc
 		id := node.Ledger(index)
 		c.StartNode(id, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, id) })
 	}
-	for index := range c.Network.Matchers {
+	return c.startMatchersWithStores(len(c.Network.Matchers))
+}
+
+// startMatchersWithStores starts the first matcherCount matchers.
+func (c *testCluster) startMatchersWithStores(matcherCount int) (matchers []*matcher.Matcher) {
+	for index := range matcherCount {
 		id := node.Matcher(index)
 		config := matcher.Config{Genesis: c.Genesis, Network: c.Network, Index: index, Key: protocoltest.DeriveKey("matcher", index), FS: c.Directories[id]}
 		config.Archive.Stores = c.listStores()
@@ -84,11 +89,20 @@ func TestEmptyMatcherOfARunningNetworkNeedsNoStore(t *testing.T) {
 	require.True(t, c.RunUntil(10*time.Second, func() bool { return restarted.Status().Ready }))
 }
 
-func TestRestartWithinAMinuteNeedsNoStore(t *testing.T) {
-	c := startCluster(t)
-	c.runUntilBatch(5)
-	c.setStoreFault(memorystore.Unreachable)
-	require.True(t, c.hasReadyMatcherWithin(5*time.Second, c.restartAfterOutage(30*time.Second)))
+func TestRestartNeedsAStoreUnlessACorrectMatcherIsRunning(t *testing.T) {
+	for restartedCount, needsStore := range map[int]bool{1: false, 4: false, 5: true, 7: true} {
+		c := startCluster(t)
+		c.runUntilBatch(5)
+		c.setStoreFault(memorystore.Unreachable)
+		for index := range restartedCount {
+			c.StopNode(node.Matcher(index))
+		}
+		c.RunFor(30 * time.Second)
+		matchers := c.startMatchersWithStores(restartedCount)
+		require.Equal(t, !needsStore, c.hasReadyMatcherWithin(5*time.Second, matchers), "%d restarted matchers", restartedCount)
+		c.stores[1].SetFault(memorystore.NoFault)
+		require.True(t, c.hasReadyMatcherWithin(5*time.Second, matchers), "%d restarted matchers", restartedCount)
+	}
 }
 
 func TestOldDisksDoNotRestartAnArchivedNetwork(t *testing.T) {
@@ -100,7 +114,7 @@ func TestOldDisksDoNotRestartAnArchivedNetwork(t *testing.T) {
 		isKnownIssue bool
 	}{
 		"the stores answer":                   {time.Second, func(*testCluster) {}, false},
-		"recent backups and no store answers": {time.Second, func(c *testCluster) { c.setStoreFault(memorystore.Unreachable) }, true},
+		"recent backups and no store answers": {time.Second, func(c *testCluster) { c.setStoreFault(memorystore.Unreachable) }, false},
 		"only an empty store answers": {2 * time.Minute, func(c *testCluster) {
 			c.stores[0].SetFault(memorystore.Unreachable)
 			c.stores[1] = &memorystore.Store{}
