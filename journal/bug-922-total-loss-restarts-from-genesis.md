@@ -56,3 +56,27 @@ unless a store or a client tells it otherwise. A must resume, so B does too, and
 A store that answers with a later certificate separates the runs, which is all that the search above can add. Its rule of one minute therefore stays: it chooses between waiting for a silent store and trading, and no longer decides anything about empty disks.
 
 A client that has seen a later batch can tell the runs apart, and [stops](seen-cut.md).
+
+## A restarted REST bridge
+
+**Found by** an independent tester of 0.6.0. After a restore of every node, a restarted bridge omitted a transfer that it had reported, and a resumed stream skipped a new one, both with status 200.
+
+**Fix.** The bridge stores its seen cut in the user's cache directory before each write of a reply, at most once per batch, and dials with it. On a test network it warns and continues, as the command line does.
+
+**Rejected.** The batch's time in the event ID: it protects no read and no `after_batch`, and programs parse the ID as a number. A required state directory: commands of 0.6.0 would fail.
+
+**Cost.** One unsynced write of 42 bytes per batch with a reply. A bridge on another machine, in a new container without that directory, or with another path of the network file, starts without a cut.
+
+**Tests.** `TestClientsStopOnANetworkThatIsRestoredFromBackups` now restarts a killed REST bridge too. `TestEachWriteOfAReplyFollowsThatOfItsCut` checks the order.
+
+## Recent backups and silent stores
+
+**Cause.** A batch of the last minute replaced a store's answer, although a recent backup has one too.
+
+**Fix.** It does so only once f + 1 other matchers have sent a report. A matcher reports only after its own check, and if three are running, too few were restored to form a quorum. No message changed.
+
+**Rejected.** Reports alone, whatever the batch's age: three restored matchers without stores would then vouch for old backups, which 0.6.0 refused. Running ledger nodes as vouchers: their announcements do not say how long they have run.
+
+**Cost.** If five matchers restart at once, trading resumes only when a store answers, however short the outage.
+
+**Tests.** `TestRestartNeedsAStoreUnlessACorrectMatcherIsRunning` replaces `TestRestartWithinAMinuteNeedsNoStore`, which required the bug. The recent backups of `TestOldDisksDoNotRestartAnArchivedNetwork` are no longer an expected failure.

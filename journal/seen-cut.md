@@ -32,7 +32,7 @@ Only a verified certificate stops a client, so a faulty gateway can hide a resto
 - A connection's first probe has about 15 more bytes, and its later messages wait for two events of the gateway's loops. The last 1,024 published times are cached. An older batch costs one ledger read, within the client's budget.
 - If that read does not succeed within 1 s, as for a pruned batch while the stores are down, the session proceeds and the read is repeated. Blocking would let a store's outage stop the trading of every returning client.
 - A restore is missed if the backups hold the seen cut itself. The client has then seen at most the few results that were open at that moment.
-- The REST bridge stores nothing, so it notices a restore only while it runs.
+- The REST bridge stored nothing at first, and so [missed a restore](bug-922-total-loss-restarts-from-genesis.md#a-restarted-rest-bridge) across its own restart.
 
 ## Tests
 
