@@ -80,3 +80,7 @@ A client that has seen a later batch can tell the runs apart, and [stops](seen-c
 **Cost.** If five matchers restart at once, trading resumes only when a store answers, however short the outage.
 
 **Tests.** `TestRestartNeedsAStoreUnlessACorrectMatcherIsRunning` replaces `TestRestartWithinAMinuteNeedsNoStore`, which required the bug. The recent backups of `TestOldDisksDoNotRestartAnArchivedNetwork` are no longer an expected failure.
+
+## Backups that are file copies
+
+The argument above needs equal disks. A copy of the files has other birth times, so [nodes detect it](bug-3018-restored-replica-passes-for-a-witness.md).

@@ -44,6 +44,9 @@ func (c *acceptLossCommand) Run() error {
 	if err := ledger.AcceptLoss(files, ledgerrpc.ListAssignments(network, id.Index), key.PublicKey()); err != nil {
 		return err
 	}
+	if err := datadir.AcceptCopy(configuration.DataDirectory); err != nil {
+		return err
+	}
 	fmt.Fprintf(&stdout, "%s counts as a witness of its data as it is. Start every other ledger process that has data, and then this one.\n", id)
 	return nil
 }

@@ -28,6 +28,8 @@ type Config struct {
 	// IsLogUnreadable says that the host could not read a part of the log, and has left the log unchanged.
 	// An abstention for a gap is then not logged, because the next start finds either the gap or the records.
 	IsLogUnreadable bool
+	// IsLogCopied says that the log may be a backup, which lacks the latest votes.
+	IsLogCopied bool
 	// NeedsAbstainingVoters may be nil. While it reports true, leaders propose empty blocks until no connected voter abstains.
 	NeedsAbstainingVoters func() bool
 	// IsKeyPending may be nil. It reports whether, as of the finalized chain, another process still casts this voter's votes.

@@ -57,7 +57,7 @@
 // and syncs them side by side. A start replays their union, and logs the unfinalized views again.
 //
 // The log is untrusted if no copy is complete and a gap can have held a vote of an
-// unfinalized view, if a peer shows a vote that it lacks, or if it is empty. The voter then abstains.
+// unfinalized view, if a peer shows a vote that it lacks, or if it is empty or a copy. The voter then abstains.
 // It collects at least q answers, and lets w be the highest view that they prove. It
 // cannot have voted above w + 1, even if f of the peers lie: a vote in view v
 // follows a certificate for v - 1, and one correct signer of that certificate

@@ -56,9 +56,10 @@ func (m *Machine) beginRecovery() {
 	for kind := range r.coveredViews {
 		r.coveredViews[kind] = max(r.coveredViews[kind], m.finalized.View)
 	}
-	if r.lastGapView > m.finalized.View && m.config.IsLogUnreadable {
+	mayLackVotes := r.lastGapView > m.finalized.View || m.config.IsLogCopied
+	if mayLackVotes && m.config.IsLogUnreadable {
 		r.logState = logUntrusted
-	} else if r.lastGapView > m.finalized.View {
+	} else if mayLackVotes {
 		m.setLogState(logUntrusted)
 	}
 }

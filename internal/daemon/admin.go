@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"kiwara.example/kiwara/internal/daemon/membership"
@@ -114,6 +115,7 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 	if d.highestBatch.Load() > 0 {
 		populationDelay = restartPopulationDelay
 	}
+	signalReady := sync.OnceFunc(func() { close(d.firstReady) })
 	for ticks := time.Tick(membership.ObserveInterval); ; {
 		var status node.Status
 		keyErr, err := eventloop.Call(ctx, d.loop, func() (err error) {
@@ -124,6 +126,9 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 			return cmp.Or(err, keyErr)
 		}
 		d.exportStatus(status)
+		if status.Ready {
+			signalReady()
+		}
 		if status.Ready && d.populateHeap != nil {
 			time.AfterFunc(populationDelay, d.populateHeap)
 			d.populateHeap = nil

@@ -73,6 +73,9 @@ type daemon struct {
 	anonymousFramesPerSecond int
 	// previousFailure is the error with which an earlier run exited, unless a clean shutdown followed.
 	previousFailure string
+	// isCopy is datadir.IsCopy at the start. monitorStatus closes firstReady.
+	isCopy     bool
+	firstReady chan struct{}
 	// faults belongs to the event loop.
 	faults admin.Faults
 	// highestBatch, retirementBatch and expectedPeers are copies of those of membership, for other goroutines.
@@ -126,7 +129,7 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 	if err != nil {
 		return err
 	}
-	d := &daemon{configuration: configuration, metrics: metrics.NewRegistry()}
+	d := &daemon{configuration: configuration, metrics: metrics.NewRegistry(), firstReady: make(chan struct{})}
 	if d.identity, err = loadIdentity(configuration, role); err != nil {
 		return err
 	}
@@ -135,7 +138,7 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
 	for _, step := range []func() error{
-		d.openStorage, d.loadFailure, d.checkAmendments, d.checkOtherProcess, d.createEnvironment, d.createCore, d.createMembership, d.createRelay, d.createSurvey, d.createAdminServer,
+		d.openStorage, d.detectCopy, d.loadFailure, d.checkAmendments, d.checkOtherProcess, d.createEnvironment, d.createCore, d.createMembership, d.createRelay, d.createSurvey, d.createAdminServer,
 	} {
 		if err := step(); err != nil {
 			return err

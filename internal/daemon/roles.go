@@ -54,7 +54,7 @@ func (d *daemon) createCore() error {
 
 func (d *daemon) createMatcher(stores []objectstore.Store) {
 	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem, TrustVoteLog: d.configuration.TrustVoteLog}
-	config.CPUShare = d.cpuShare
+	config.CPUShare, config.IsCopy = d.cpuShare, d.isCopy
 	config.Archive = inputarchive.Policy{Stores: stores, SnapshotStride: d.configuration.Archive.SnapshotStride, MaxSpoolBytes: d.configuration.Archive.MaxSpoolMiB << 20}
 	config.Archive.MeasureDisk = func() (int64, int64) { return measureDisk(d.configuration.DataDirectory) }
 	if !d.canMisbehave() {

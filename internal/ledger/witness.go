@@ -29,7 +29,7 @@ func (b *settlementBound) isReachedBy(lastBatch uint64) bool {
 
 // witnessState tells whether the logs hold every batch that this key has announced. Only then does the node count in a read quorum.
 //
-// A start casts doubt on that if the logs are empty or have read errors. The node is a witness again once it holds
+// A start casts doubt on that if the logs are empty, are a copy or have read errors. The node is a witness again once it holds
 // the batch of peers.Set.FindAnnouncementBound. Package witnessfile carries the doubt over a restart.
 type witnessState struct {
 	environment node.Environment
@@ -58,7 +58,7 @@ func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErr
 	case !hasReadErrors && witnessfile.ReadConfirmedBatch(w.root) > 0:
 		w.requiredBatch = settlementBound(witnessfile.ReadConfirmedBatch(w.root))
 	case witnessfile.IsUnconfirmed(w.root):
-		w.environment.Logger().Warn("the logs were empty at an earlier start: starting matchers do not count this node until running ones or its siblings confirm the latest batch",
+		w.environment.Logger().Warn("the logs were empty or a copy at this or an earlier start: starting matchers do not count this node until running ones or its siblings confirm the latest batch",
 			"file", witnessfile.DirectoryName+"/"+witnessfile.UnconfirmedName)
 	case hasReadErrors: // The log itself records them.
 	case hasBatch || key != nil && witnessfile.HasUnusedKey(w.root, key.PublicKey()):
@@ -115,5 +115,5 @@ func (w *witnessState) findUnreadyReason() string {
 		return ""
 	}
 	return "the log had read errors that may hide settled batches: waiting to catch up with running matchers, or with every sibling. " +
-		"If neither can confirm the last batch, copy the data directory to a working disk"
+		"If neither can confirm the last batch, copy the data directory to a working disk, without its file birth-time"
 }

@@ -65,6 +65,8 @@ type Config struct {
 	// a network in which more than f logs were lost, and is off by default because
 	// the matcher may contradict a forgotten vote (journal/sequencing.md).
 	TrustVoteLog bool
+	// IsCopy says that FS is a copy, which may be old. The matcher then abstains as if its vote log were empty.
+	IsCopy bool
 	// CPUShare is the matcher's part of its host's CPUs, or 0 if that is unknown.
 	CPUShare float64
 	// Checkpoints is the default policy when it is the zero value.

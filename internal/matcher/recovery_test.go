@@ -172,6 +172,26 @@ func TestThreeLostVoteLogsHaltTheNetworkUntilOneIsTrusted(t *testing.T) {
 	c.requireInService(2)
 }
 
+func TestCopiedVoteLogsCountAsLost(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.requireTrading()
+	markAsCopy := func(config *Config) { config.IsCopy = true }
+	c.startMatcher(6, c.disks[6], markAsCopy)
+	c.requireInService(6)
+	for index := range 3 {
+		c.startMatcher(index, c.disks[index], markAsCopy)
+	}
+	c.RunFor(time.Second)
+	settledBatch := c.settledBatch
+	c.RunFor(2 * time.Second)
+	require.Equal(t, settledBatch, c.settledBatch)
+	require.Contains(t, c.matchers[0].Status().Reason, "abstaining")
+
+	c.startMatcher(0, c.disks[0], markAsCopy, func(config *Config) { config.TrustVoteLog = true })
+	c.requireInService(2)
+}
+
 func TestFullDiskRefusesWorkUntilSpaceReturns(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)

@@ -107,7 +107,7 @@ func (m *Matcher) createComponents(stored *snapshot.StoredState) error {
 		return err
 	}
 	// Consensus starts below a checkpoint, because peers may need every block after the stable snapshot.
-	return m.orderer.Start(m.config.Key, m.snapshots.StablePosition(), m.config.TrustVoteLog)
+	return m.orderer.Start(m.config.Key, m.snapshots.StablePosition(), m.config.TrustVoteLog, m.config.IsCopy)
 }
 
 func (m *Matcher) createEpochs() (err error) {

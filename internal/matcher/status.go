@@ -71,7 +71,7 @@ func (m *Matcher) findUnreadyReason() string {
 		return "not signing: the vote log is empty, and no matcher has a finalized block; if the network has ever run, mount its data directories or use 'kiwara recover'; " +
 			"a new network needs a quorum of the vote logs that 'kiwara init' has created, or trust_vote_log"
 	case status.Abstaining:
-		return "abstaining until a new view is finalized, because the vote log was empty, old or corrupt"
+		return "abstaining until a new view is finalized, because the vote log was empty, old, copied or corrupt"
 	case m.peers.CountConnected() < m.config.Network.Quorum():
 		return fmt.Sprintf("only %d matchers are connected, this one included; a quorum is %d", m.peers.CountConnected(), m.config.Network.Quorum())
 	case m.isReplaying:

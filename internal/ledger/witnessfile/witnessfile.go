@@ -18,7 +18,7 @@ const (
 	DirectoryName = "witness"
 	// UnusedKeyName holds a public key that has announced no batch beyond the logs, unless UnconfirmedName exists. It is removed once they have one.
 	UnusedKeyName = "unused-key"
-	// UnconfirmedName exists from any other start with empty logs until they hold a confirmed batch. It is empty, or names that batch.
+	// UnconfirmedName exists from any other start with empty or copied logs until they hold a confirmed batch. It is empty, or names that batch.
 	UnconfirmedName = "unconfirmed"
 	// keyName holds the public key that has last run on the directory. Release 0.5.0 wrote none.
 	keyName = "key"

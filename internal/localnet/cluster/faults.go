@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/datadir"
 	"kiwara.example/kiwara/internal/operator/setup"
 )
 
@@ -77,6 +78,7 @@ func (c *Cluster) SaveDisk(id node.ID) error {
 }
 
 // Rollback kills a node and replaces its data directory with the latest copy from SaveDisk.
+// As after the restore of a disk image, the node cannot tell that it is a copy.
 func (c *Cluster) Rollback(id node.ID) error {
 	return c.controlNode(id, "roll back", func(local *localNode) error {
 		if _, err := os.Stat(local.getPath(savedDirectoryName)); err != nil {
@@ -85,7 +87,10 @@ func (c *Cluster) Rollback(id node.ID) error {
 		if err := local.wipeData(); err != nil {
 			return err
 		}
-		return os.CopyFS(local.getPath(setup.DataDirectoryName), os.DirFS(local.getPath(savedDirectoryName)))
+		if err := os.CopyFS(local.getPath(setup.DataDirectoryName), os.DirFS(local.getPath(savedDirectoryName))); err != nil {
+			return err
+		}
+		return datadir.AcceptCopy(local.getPath(setup.DataDirectoryName))
 	})
 }
 

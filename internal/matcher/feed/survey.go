@@ -166,8 +166,8 @@ func (s *Survey) DescribeWait() string {
 		reasons = append(reasons, "waiting for the latest certificate of "+strings.Join(silent, ", "))
 	}
 	if len(unconfirmed) > 0 {
-		reasons = append(reasons, fmt.Sprintf("the data of %s was lost, and may have held settled batches after batch %d. Start every other ledger process, also those with later keys. "+
-			"If one has a shard's last batches, accept the loss of later ones: stop an emptied node, run 'kiwara accept-loss' on it and start it. Otherwise use 'kiwara recover'", strings.Join(unconfirmed, ", "), highestBatch))
+		reasons = append(reasons, fmt.Sprintf("the data of %s was lost or copied, and may have held settled batches after batch %d. Start every other ledger process, also those with later keys. "+
+			"If one has a shard's last batches, accept the loss of later ones: stop such a node, run 'kiwara accept-loss' on it and start it. Otherwise use 'kiwara recover'", strings.Join(unconfirmed, ", "), highestBatch))
 	}
 	return cmp.Or(strings.Join(reasons, "; "), "waiting for the ledger nodes to announce their shards")
 }

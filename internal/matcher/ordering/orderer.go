@@ -74,7 +74,7 @@ func NewOrderer(environment node.Environment, network *protocol.Network, group *
 }
 
 // Start restores consensus from the vote log, as of base.
-func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool) (err error) {
+func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog, isLogCopied bool) (err error) {
 	var nonce [8]byte
 	o.environment.FillRandom(nonce[:])
 	config := newConsensusConfig(o.network, consensusSigner{o.network, key, &o.finalized.CutBatch})
@@ -82,7 +82,7 @@ func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool)
 	config.NeedsAbstainingVoters = o.hasOverlappingHandovers
 	config.HasFinalized = o.hasFinalized
 	config.IsKeyPending = func() bool { return o.network.IsKeyPending(node.Matcher(config.Self), o.key, o.finalized.CutBatch+1) }
-	config.IsLogUnreadable = o.store.Votes.HasReadErrors()
+	config.IsLogUnreadable, config.IsLogCopied = o.store.Votes.HasReadErrors(), isLogCopied
 	if config.TrustLog = trustLog; trustLog {
 		o.environment.Logger().Warn("trust_vote_log is set; remove it once the network has resumed")
 	}
