@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/daemon"
 	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/node/datadir"
 	disaster "kiwara.example/kiwara/internal/operator/recover"
 	"kiwara.example/kiwara/internal/platform/keyfile"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -65,6 +66,10 @@ func (c *recoverInstallCommand) installOnNode(ctx context.Context, configPath st
 	defer lock.Close()
 	printReplacedKeys(network, installation.Plan)
 	if err := installation.Install(ctx); err != nil {
+		return fmt.Errorf("install on %s: %w", id, err)
+	}
+	// The plan has confirmed the last settled batch, so a directory that was restored for it is no longer in doubt.
+	if err := datadir.AcceptCopy(configuration.DataDirectory); err != nil {
 		return fmt.Errorf("install on %s: %w", id, err)
 	}
 	if installation.MissingBatch != 0 {
