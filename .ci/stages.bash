@@ -11,8 +11,8 @@ total_cpu_count=${#free_cpus[@]}
 # These three map the process ID of each running stage.
 declare -A stage_names=() stage_cpus=() stage_start_seconds=()
 summary_rows=() failed_stages=()
-# Each queued stage is its quoted name and command. One stage alone would leave CPUs idle while it links.
-background_queue=() max_background_stage_count=2
+# Each queued stage is its quoted name and command. One alone leaves CPUs idle while it links, but two need the memory of eight CPUs.
+background_queue=() max_background_stage_count=$((total_cpu_count < 8 ? 1 : 2))
 declare -A is_background_stage=()
 
 rm -rf "$log_directory"
@@ -51,11 +51,11 @@ queue_background_stage() {
 }
 
 start_background_stages() {
-  local words
+  local stage_arguments
   while ((${#background_queue[@]} > 0 && ${#is_background_stage[@]} < max_background_stage_count)); do
-    eval "words=(${background_queue[0]})"
+    eval "stage_arguments=(${background_queue[0]})"
     background_queue=("${background_queue[@]:1}")
-    start_stage "${words[0]}" shared chrt --idle 0 "${words[@]:1}"
+    start_stage "${stage_arguments[0]}" shared chrt --idle 0 "${stage_arguments[@]:1}"
     is_background_stage[$!]=true
   done
 }
