@@ -181,7 +181,7 @@ func (s *simulation) checkArchive() {
 	for _, store := range s.archive.stores {
 		store.OnRead = nil // The audit reads on several goroutines.
 	}
-	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork, Stores: &objectstore.Group{Stores: s.archive.ledgerPolicy.Stores}}
+	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork, Stores: &objectstore.Group{Stores: s.archive.ledgerPolicy.Stores, IsSequential: true}}
 	report, err := auditor.AuditRange(context.Background(), audit.Range{FirstBatch: 1, LastBatch: lastBatch}, 1)
 	if s.requireNoError(err); len(slices.DeleteFunc(slices.Clone(report.Findings), s.archive.isAbandonedSnapshot)) > 0 || report.RecomputedCount != lastBatch {
 		s.reportViolation("the audit of the archive failed:\n%s", report)
