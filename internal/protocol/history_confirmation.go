@@ -12,7 +12,7 @@ import (
 )
 
 // HistoryConfirmation is a matcher's statement that the network runs with its first AmendmentCount live amendments.
-// An amendment's own confirmations do not show that if they precede a recovery, or if their keys have been replaced.
+// An amendment's own confirmations do not show that if a recovery's plan may have added it, or if their keys have been replaced.
 type HistoryConfirmation struct {
 	AmendmentCount uint32
 	// KeyBatch selects the signer's key.
@@ -53,7 +53,7 @@ func (n *Network) ConfirmHistory(key *signature.PrivateKey, keyBatch uint64) (*H
 // NeedsHistoryConfirmations reports whether a client must not adopt a without VerifyHistory. amended ends with a, and held and
 // retiredBatch are as in CheckRemainingSigners. Before rules 4, the nodes may be of a release that sends no HistoryConfirmation.
 func (a *LiveAmendment) NeedsHistoryConfirmations(amended, held *Network, retiredBatch uint64) bool {
-	hasProof := a.Change.Kind != ChangeRecovery && countRemainingSigners(a.Confirmations, a.KeyBatch, amended, held, retiredBatch) > held.MaxFaulty()
+	hasProof := !a.Change.MayBelongToPlan() && countRemainingSigners(a.Confirmations, a.KeyBatch, amended, held, retiredBatch) > held.MaxFaulty()
 	return !hasProof && amended.RulesAt(math.MaxUint64) >= Rules4
 }
 

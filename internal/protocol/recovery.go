@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // recoveryEpochStride is added to the escrow epoch by each recovery. Master keys are derived from
@@ -41,6 +42,18 @@ func applyRecovery(_ *Topology, next *Period, arguments map[string]string) error
 	next.recoveries = append(slices.Clip(next.recoveries), recovery)
 	next.startsEpochSetup = next.Parameters.RevealMode == RevealEscrow
 	return CheckRange("last_batch", lastBatch, 0, next.FirstBatch-1)
+}
+
+// IsLedgerChange reports whether c moves shards or changes a ledger node. A recovery's plan can put such changes before its recovery.
+func (c Change) IsLedgerChange() bool {
+	id, _, _ := parseMemberChange(c.Arguments)
+	return c.Kind == ChangePlacement || c.Kind == ChangeMember && id.Role == internode.RoleLedger
+}
+
+// MayBelongToPlan reports whether a recovery's plan can add an amendment with c. The operators sign the confirmations
+// of those themselves, and can then abandon the plan, so the confirmations do not show that the network has adopted it.
+func (c Change) MayBelongToPlan() bool {
+	return c.Kind == ChangeRecovery || c.Kind == ChangeTraderKey || c.IsLedgerChange()
 }
 
 // advancePeriods returns periods in which none starts after batch, and no placement does. Periods still share their placements.

@@ -152,6 +152,24 @@ func TestRecoveryNeedsHistoryConfirmationsFromRules4(t *testing.T) {
 	require.Equal(t, 1, adoptPlan(append(confirmHistory(t, replanned, 0, 3), confirmHistory(t, planned, 0, 0, 1, 2)...)))
 }
 
+func TestChangeThatAPlanCanAddNeedsHistoryConfirmations(t *testing.T) {
+	running := cloneAmended(testNetwork, 1, protocol.SetParameters("rules_version", "4"))
+	successor := protocoltest.NewLedgerMember(len(running.Ledgers))
+	hosts := running.GenesisPlacement().Hosts
+	hosts[0][0] = len(running.Ledgers)
+	for _, change := range []protocol.Change{
+		running.ProposeMemberChange(internode.Ledger(0), successor),
+		running.NewPlacementChange(hosts, []protocol.Member{successor}, nil),
+		{Kind: protocol.ChangeTraderKey, Arguments: map[string]string{"trader": "1", "key": successor.Key.String()}},
+	} {
+		changed, core := cloneAmended(running, 451, change), dialWithFile(t, testNetwork, 0).core
+		require.NoError(t, core.adoptLiveAmendments(changed.EncodeLiveAmendments(), nil, confirmHistory(t, running, 0, 0, 1, 2)...))
+		require.Len(t, core.Network().LiveAmendments(), 1, "the gateway may withhold the recovery of an abandoned plan")
+		require.NoError(t, core.adoptLiveAmendments(changed.EncodeLiveAmendments(), nil, confirmHistory(t, changed, 0, 0, 1, 2)...))
+		require.Len(t, core.Network().LiveAmendments(), 2)
+	}
+}
+
 // signUnsubmittedAmendment returns a network in which two keys are replaced, and its clone with an amendment that those keys
 // and a faulty matcher confirm, and that two correct operators have signed.
 func signUnsubmittedAmendment(t *testing.T, rulesVersion string) (running, forged *protocol.Network) {

@@ -56,13 +56,19 @@ export async function applyLiveAmendments(
   }
 }
 
+/** The operators sign the confirmations of such a change themselves if a recovery's plan adds it, and can then abandon the plan. */
+function mayBelongToPlan({ kind, arguments: values }: LiveAmendment["change"]): boolean {
+  const changesLedgerNode = kind === "member" && values?.node?.startsWith("ledger:") === true;
+  return changesLedgerNode || ["recovery", "placement", "trader-key"].includes(kind);
+}
+
 /**
- * An amendment's own confirmations prove nothing if they precede a recovery, or if their keys are retired. Before rules 4,
+ * An amendment's own confirmations prove nothing if a plan may have added it, or if their keys are retired. Before rules 4,
  * the nodes may be of a release that sends no history confirmations. `amended` ends with the amendment.
  */
 function needsHistoryConfirmations(amended: Network, { change, key_batch, confirmations }: LiveAmendment): boolean {
   const hasProof =
-    change.kind !== "recovery" &&
+    !mayBelongToPlan(change) &&
     amended.countRemainingSigners(confirmations ?? [], key_batch, amended) > amended.maxFaulty;
   return !hasProof && (amended.getParameters(Infinity).rules_version ?? 1) >= 4;
 }

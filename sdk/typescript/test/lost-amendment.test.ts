@@ -142,6 +142,24 @@ test("from rules 4, a recovery needs history confirmations", async () => {
   assert.equal(await adoptPlan([...confirmHistory(replanned, 3), ...confirmHistory(planned, 0, 1, 2)]), 1);
 });
 
+test("from rules 4, a change that a plan can add needs history confirmations", async () => {
+  const running = [signAmendment(1, 1, RULES_4)];
+  const key = "02".repeat(32);
+  const changes: LiveAmendment["change"][] = [
+    { kind: "member", arguments: { node: "ledger:0", name: "next", key, epoch: "0", address: "next.example:7000" } },
+    { kind: "placement", arguments: { "revoke-0": "" } },
+    { kind: "trader-key", arguments: { trader: "1", key } },
+  ];
+  for (const change of changes) {
+    const changed = [...running, signAmendment(2, 451, change)];
+    const view = new ChainView(createFixtureNetwork());
+    await applyLiveAmendments(view, encodeAll(changed), undefined, confirmHistory(running, 0, 1, 2));
+    assert.deepEqual(view.network.liveAmendments, running);
+    await applyLiveAmendments(view, encodeAll(changed), undefined, confirmHistory(changed, 0, 1, 2));
+    assert.deepEqual(view.network.liveAmendments, changed);
+  }
+});
+
 test("from rules 4, an amendment that replaced keys confirm needs history confirmations", async () => {
   const running = [...replaceKeysTogether(2), signAmendment(3, 300, RULES_4)];
   const unsubmitted = signAmendment(4, 9000, { kind: "escrow-epoch" });
