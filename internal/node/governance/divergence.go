@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // A peer that holds a recovery which this node has not adopted follows another history: either its plan was abandoned, or this
@@ -67,6 +68,17 @@ func (r *Relay) hasSameRecoveries(sender *peer, lastSequence uint32) bool {
 	return !r.hasUnadoptedRecovery(sender, lastSequence)
 }
 
+// provesAdoption reports whether the word of sender shows that the network has adopted received, which is not a recovery.
+// A plan's recovery follows its ledger changes, and a faulty matcher or gateway could withhold it.
+func (r *Relay) provesAdoption(sender *peer, received *protocol.LiveAmendment) bool {
+	if !received.Change.MayBelongToPlan() || r.trustsRecoveriesOf(sender) {
+		return r.hasSameRecoveries(sender, received.Sequence)
+	}
+	lastSequence := sender.amendments[len(sender.amendments)-1].Sequence
+	areRecoveriesKnown := sender.hasAnswered || int(lastSequence) >= sender.confirmedCount
+	return sender.id.Role == node.RoleLedger && areRecoveriesKnown && r.hasSameRecoveries(sender, math.MaxUint32)
+}
+
 func (r *Relay) updateDivergence(sender *peer) {
 	wasDiverged := sender.isDiverged
 	if sender.isDiverged = r.hasUnadoptedRecovery(sender, math.MaxUint32); sender.isDiverged && !wasDiverged {
@@ -79,7 +91,7 @@ func (r *Relay) updateDivergence(sender *peer) {
 // announceRecovery sends the newly adopted recovery at index to every peer, whatever its count, and hears those again that hold it.
 func (r *Relay) announceRecovery(index int) {
 	for i := range r.peers {
-		r.sendUpdate(r.peers[i].id, r.amendments[index:index+1])
+		r.sendRecovery(r.peers[i].id, index)
 		r.updateDivergence(&r.peers[i])
 	}
 }

@@ -4,7 +4,8 @@
 // exchanges it with the other matchers. With f + 1 confirmations the amendment proves itself: every
 // node stores it, and sends it to each peer until that peer reports having it. If it is a disaster recovery, or an earlier
 // amendment replaces the key of one of its signers, it proves nothing by itself, and f + 1 matchers must send it. After a
-// recovery, so must they any other amendment, unless a ledger node with the same recoveries sends it. A node with links
+// recovery, so must they any other amendment, unless a ledger node with the same recoveries sends it. That also holds for
+// each kind of amendment that a recovery's plan can add, because that plan may have been abandoned. A node with links
 // to fewer than 2f + 1 matchers also believes such a ledger node about an amendment with a replaced signer, and
 // a ledger node that says that f + 1 matchers send it a recovery.
 package governance
@@ -69,7 +70,9 @@ type peer struct {
 	connectedAt    time.Duration
 	// amendments are those of its last update that had any.
 	amendments []protocol.LiveAmendment
-	// conflictingRecovery is the first that it has sent in place of a held amendment, or nil.
+	// hasAnswered is set by an update without amendments, which follows all the recoveries that it had when it connected.
+	hasAnswered bool
+	// conflictingRecovery is the first amendment of a plan that it has sent in place of a held amendment, or nil.
 	conflictingRecovery *protocol.LiveAmendment
 	// recoveryDigests holds, by sequence number, the recoveries that it has sent.
 	recoveryDigests map[uint32]protocol.Hash
@@ -175,6 +178,7 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 		sender = &peer{id: from, recoveryDigests: map[uint32]protocol.Hash{}}
 	}
 	sender.confirmedCount, sender.areRecoveriesVouched = received.confirmedCount, extension.areRecoveriesVouched
+	sender.hasAnswered = sender.hasAnswered || len(received.amendments) == 0
 	r.recordHistoryConfirmation(from, extension.historyConfirmation)
 	if len(received.amendments) > 0 {
 		sender.amendments = received.amendments
@@ -267,7 +271,7 @@ func (r *Relay) addAmendments(amendments []protocol.LiveAmendment, sender *peer)
 func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment, from *peer) bool {
 	network := r.config.Network
 	hasTrustedSigners := !received.HasReplacedSigner(network) || from.id.Role == node.RoleLedger && !r.reachesCorrectMatchers()
-	if int(received.Sequence) <= len(r.amendments) || (!isRecovery(*received) && hasTrustedSigners && r.hasSameRecoveries(from, received.Sequence)) {
+	if int(received.Sequence) <= len(r.amendments) || (!isRecovery(*received) && hasTrustedSigners && r.provesAdoption(from, received)) {
 		return false
 	}
 	if isRecovery(*received) && r.trustsRecoveriesOf(from) {

@@ -9,7 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// A disaster recovery takes the sequence number of the first amendment that it has lost. A node that has missed the recovery may
+// A disaster recovery, or the first ledger change of its plan, takes the sequence number of the first amendment that it has lost. A node that has missed the recovery may
 // hold such void amendments, with valid confirmations. The plan of a recovery that never happened has valid ones too, so f + 1
 // matchers must send a recovery before a node adopts it, either to that node or to a ledger node that vouches for it.
 
@@ -31,15 +31,25 @@ func (e conflictError) Error() string {
 func (r *Relay) sendLaterRecoveries(to node.ID) {
 	for index := maxMessageAmendments; index < r.confirmedCount; index++ {
 		if isRecovery(r.amendments[index]) {
-			r.sendUpdate(to, r.amendments[index:index+1])
+			r.sendRecovery(to, index)
 		}
 	}
+}
+
+// sendRecovery sends the recovery at index with the ledger changes before it, which its plan may have put in place of lost amendments.
+func (r *Relay) sendRecovery(to node.ID, index int) {
+	start, end := index, index+1
+	for start > max(0, end-maxMessageAmendments) && r.amendments[start-1].Change.IsLedgerChange() {
+		start--
+	}
+	r.sendUpdate(to, r.amendments[start:end])
 }
 
 // recordConflict notes that from has sent received, which differs from the held amendment of its sequence number.
 func (r *Relay) recordConflict(from *peer, received *protocol.LiveAmendment) {
 	isVouched := r.trustsRecoveriesOf(from)
-	if from.id.Role != node.RoleMatcher && !isVouched || !isRecovery(*received) || len(received.Confirmations) <= r.config.Network.MaxFaulty() || r.voidErr != nil {
+	startsPlan := isRecovery(*received) || received.Change.IsLedgerChange() && from.isDiverged
+	if from.id.Role != node.RoleMatcher && !isVouched || !startsPlan || len(received.Confirmations) <= r.config.Network.MaxFaulty() || r.voidErr != nil {
 		return
 	}
 	senderCount := 0

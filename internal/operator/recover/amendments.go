@@ -63,6 +63,9 @@ func adoptLedgerChanges(network *protocol.Network, changes []protocol.Change, re
 		if network.LatestConfiguration().Number != amendment.Sequence {
 			return fmt.Errorf("the change is %.200q, expected one that moves shards or replaces a ledger node's key", change)
 		}
+		if !change.IsLedgerChange() {
+			panic(fmt.Sprintf("the change %.200q alters the ledger's configuration, but nodes would adopt it without its recovery", change))
+		}
 	}
 	return nil
 }
