@@ -279,5 +279,16 @@ func (a *Archiver) Status() *archiving.Status {
 	for index, worker := range a.workers {
 		err = errors.Join(err, worker.GetStoreError(a.config.Stores[index]))
 	}
-	return archiving.NewStatus(archivedBatch, err)
+	status := archiving.NewStatus(archivedBatch, err)
+	status.UnstoredCount = countUnstored(a.pending) + countUnstored(a.spool.uploads)
+	return status
+}
+
+func countUnstored(uploads []*upload) (count int) {
+	for _, counted := range uploads {
+		if !slices.Contains(counted.isStored, true) {
+			count++
+		}
+	}
+	return count
 }

@@ -72,6 +72,11 @@ func TestFullSpoolKeepsInputsThatNoStoreHas(t *testing.T) {
 	require.False(t, s.hasObject(addObject(inputDirectory, 1000, true, false)))
 	require.False(t, s.hasObject(addObject(snapshotDirectory, 1000, false, false)))
 	require.True(t, s.hasObject(unstoredName))
+
+	archiver := &Archiver{config: *s.config, spool: s}
+	require.Equal(t, 1, archiver.Status().UnstoredCount)
+	s.uploads[0].isStored[1] = true
+	require.Zero(t, archiver.Status().UnstoredCount)
 }
 
 func TestFullDiskLeavesInputsThatNoStoreHasInTheLogs(t *testing.T) {

@@ -92,12 +92,14 @@ type Status struct {
 	ArchivedBatch uint64 `json:"archived_batch"`
 	// Error is that of the work that is being retried.
 	Error string `json:"error,omitempty"`
+	// UnstoredCount is the number of a matcher's objects that it has seen in no store.
+	UnstoredCount int `json:"unstored_count,omitempty"`
 }
 
 // NewStatus returns a Status. err may be nil.
 func NewStatus(archivedBatch uint64, err error) *Status {
 	if err != nil {
-		return &Status{archivedBatch, err.Error()}
+		return &Status{ArchivedBatch: archivedBatch, Error: err.Error()}
 	}
 	return &Status{ArchivedBatch: archivedBatch}
 }
