@@ -66,7 +66,7 @@ func (m *Core) isDialer(peer node.ID, latest *protocol.Configuration) bool {
 // listIdentities returns Link.Identities. A node that may lag behind the network accepts every later key, because its peers may have no other.
 func (m *Core) listIdentities(peer node.ID) []protocol.Member {
 	batch := m.progress.HighestBatch
-	if m.id.Role != node.RoleLedger && m.voters.IsRetired(peer) {
+	if m.retiredErr != nil || m.id.Role != node.RoleLedger && m.voters.IsRetired(peer) {
 		return nil
 	}
 	// The link outlasts the revocation, so that a correct gateway sees its last batch settle, and exits.

@@ -79,6 +79,8 @@ type Core struct {
 	siblingLostAt time.Duration
 	// matchersReachedAt is the time of the start, or of the last Observe with links to f + 1 matchers.
 	matchersReachedAt time.Duration
+	// retiredErr is set while a matcher's replaced process runs only to upload. It then has no links, which its successor needs.
+	retiredErr error
 }
 
 // New wraps core.
@@ -177,7 +179,7 @@ func (m *Core) Observe(status node.Status) error {
 	if m.countLinks(node.RoleMatcher) > m.network.MaxFaulty() {
 		m.matchersReachedAt = m.getTime()
 	}
-	return m.checkOwnKey(status)
+	return m.checkRetirement(status)
 }
 
 func (m *Core) countLinks(role node.Role) (count int) {

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -133,6 +134,23 @@ func TestReplacedMatcherRunsUntilAQuorumHasCertifiedBatchesWithoutIt(t *testing.
 
 	m.HandleConnection(node.Matcher(0), false)
 	require.Error(t, m.observeBatch(testEffectiveBatch, matcher.Details{}), "no other matcher can use it")
+}
+
+func TestReplacedMatcherRunsWithoutLinksUntilAStoreHasItsInputs(t *testing.T) {
+	id, batch := node.Matcher(6), uint64(testEffectiveBatch+protocol.KeyHandoverBatches)
+	network, previous, _ := replaceKey(id)
+	m := startMembership(network, id, previous.Key)
+	details := matcher.Details{Archive: &archiving.Status{UnstoredCount: 1}}
+	require.NoError(t, m.observeBatch(testEffectiveBatch-5, details))
+	require.NotEmpty(t, m.findLink(node.Matcher(0)).Identities)
+
+	require.NoError(t, m.observeBatch(batch, details))
+	require.Contains(t, m.Status().Reason, "once a store has each object")
+	for _, link := range m.ListLinks() {
+		require.Empty(t, link.Identities, link.Peer)
+	}
+	details.Archive.UnstoredCount = 0
+	require.ErrorIs(t, m.observeBatch(batch, details), node.ErrRetired)
 }
 
 func TestReplacedMatcherRunsUntilItsLastBatchHasSettled(t *testing.T) {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,6 +19,9 @@ func (m *Core) findOwnKey(batch uint64) int {
 func (m *Core) isKeyReplaced(batch uint64) bool { return m.findOwnKey(batch) < 0 }
 
 func (m *Core) describeUnusableKey(batch uint64) string {
+	if m.retiredErr != nil {
+		return "an amendment has replaced this key; the process exits once a store has each object in its spool"
+	}
 	switch index := m.findOwnKey(batch + 1); {
 	case index == 0:
 		return ""
@@ -25,6 +29,16 @@ func (m *Core) describeUnusableKey(batch uint64) string {
 		return fmt.Sprintf("waiting for the effective batch of the amendment that gives %s this key; this process has reached batch %d", m.id, batch)
 	}
 	return fmt.Sprintf("an amendment replaces this key by batch %d; the process exits once the others no longer need it", batch+1)
+}
+
+// checkRetirement returns the first error of checkOwnKey, once the process holds no object that every store lacks.
+func (m *Core) checkRetirement(status node.Status) error {
+	err := cmp.Or(m.retiredErr, m.checkOwnKey(status))
+	if details, _ := status.Details.(matcher.Details); details.Archive != nil && details.Archive.UnstoredCount > 0 {
+		m.retiredErr = err
+		return nil
+	}
+	return err
 }
 
 // checkOwnKey fails for a revoked gateway, and if another key has taken over this process's links, unless the other matchers
