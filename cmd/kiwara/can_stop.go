@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/maintenance"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -23,7 +24,8 @@ type canStopCommand struct {
 	Targets    []string      `arg:"" help:"One node, as for kiwara status, which asks the others through its links. With several, only those are asked, and any other counts as down."`
 	Network    string        `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file, with every amendment applied."`
 	Wipe       bool          `help:"Check that the node's data can be deleted too."`
-	Generation *uint32       `placeholder:"N" help:"Check only the process with this key of a ledger node: 0 is its first key. By default, those of all of its keys."`
+	Generation *uint32       `placeholder:"N" help:"Check only the process with this key of a ledger node or matcher: 0 is its first key. By default, those of all of its keys."`
+	Archive    []string      `sep:"none" placeholder:"STORE" help:"A store in which to look for the inputs of a matcher's silent or replaced process, besides those of the targets' configurations."`
 	Wait       time.Duration `default:"2s" help:"How long to repeat a check that fails."`
 	Timeout    time.Duration `default:"3s" help:"How long to wait for a node's response."`
 }
@@ -49,6 +51,11 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	action, verb := maintenance.Action{Node: c.Node, Wipe: c.Wipe, Generation: c.Generation}, "stopped"
 	if c.Wipe {
 		verb = "wiped"
+	}
+	if c.Wipe && c.Node.Role == node.RoleMatcher {
+		if action.Stores, err = c.openStores(network, reports); err != nil {
+			return err
+		}
 	}
 	for deadline := time.Now().Add(c.Wait); ; time.Sleep(canStopInterval) {
 		reports, err := c.fetchCurrentReports(ctx)
@@ -76,10 +83,23 @@ func (c *canStopCommand) checkArguments(network *protocol.Network) error {
 	if network.GetMember(c.Node) == (protocol.Member{}) {
 		return fmt.Errorf("node is %s, which %s does not list", c.Node, c.Network)
 	}
-	if keyCount := len(network.ListGenerations(c.Node)); c.Generation != nil && (c.Node.Role != node.RoleLedger || int(*c.Generation) >= keyCount) {
-		return fmt.Errorf("--generation is %d, expected a ledger node and a value below %d, the number of keys that %s has had", *c.Generation, keyCount, c.Node)
+	keyCount := maintenance.CountKeys(network, c.Node, 0)
+	if c.Node.Role == node.RoleLedger {
+		keyCount = len(network.ListGenerations(c.Node))
+	}
+	if c.Generation != nil && (c.Node.Role == node.RoleGateway || int(*c.Generation) >= keyCount) {
+		return fmt.Errorf("--generation is %d, expected a ledger node or matcher, and a value below %d, the number of keys that %s has had", *c.Generation, keyCount, c.Node)
 	}
 	return nil
+}
+
+// openStores returns those of c.Archive and of the targets' configurations.
+func (c *canStopCommand) openStores(network *protocol.Network, reports []*statusReport) ([]objectstore.Store, error) {
+	locations := slices.Clone(c.Archive)
+	for _, report := range reports {
+		locations = append(locations, report.storeLocations...)
+	}
+	return objectstore.Open(network.ID.String(), slices.Compact(slices.Sorted(slices.Values(locations)))...)
 }
 
 // fetchCurrentReports asks the responsive targets again if another has failed, because their statuses have aged by up to Timeout meanwhile.

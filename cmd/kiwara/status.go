@@ -36,6 +36,8 @@ type statusReport struct {
 	Relay *node.ID `json:"relay,omitempty"`
 	Error string   `json:"error,omitempty"`
 	*admin.Status
+	// storeLocations are those of Target, if it is a configuration file.
+	storeLocations []string
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -115,7 +117,7 @@ func resolveStatusTarget(target string) ([]*statusReport, error) {
 		if configuration.AdminListen == "" {
 			return nil, fmt.Errorf("%s: admin_listen is not set, so the node reports no status", path)
 		}
-		reports = append(reports, &statusReport{Target: path, Address: configuration.AdminListen})
+		reports = append(reports, &statusReport{Target: path, Address: configuration.AdminListen, storeLocations: configuration.Archive.Stores})
 	}
 	return reports, nil
 }

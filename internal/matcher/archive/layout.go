@@ -33,6 +33,15 @@ type Range struct {
 // Contains reports whether batch is in r.
 func (r Range) Contains(batch uint64) bool { return batch >= r.FirstBatch && batch <= r.LastBatch }
 
+// AppendRange appends next to the increasing ranges, or extends the last of them if next follows it.
+func AppendRange(ranges []Range, next Range) []Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].LastBatch+1 == next.FirstBatch {
+		ranges[last].LastBatch = next.LastBatch
+		return ranges
+	}
+	return append(ranges, next)
+}
+
 // FindSegment returns the segment of inputs that contains batch. A segment starts after each snapshot batch.
 func FindSegment(network *protocol.Network, batch uint64) Range {
 	interval := network.Parameters.SnapshotIntervalBatches

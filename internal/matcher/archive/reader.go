@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/json"
+	"path"
 	"slices"
 	"strconv"
 
@@ -65,6 +66,20 @@ func (r Reader) ReadInputs(batch uint64) (*Inputs, error) {
 	return objectstore.ReadValid(stores, formatName(inputDirectory, batches.FirstBatch), func(frames []byte) (*Inputs, error) {
 		return decodeInputs(batches, frames)
 	})
+}
+
+// ListMissingInputs returns the maximal ranges of the segments from firstBatch through lastBatch that no store lists.
+func (r Reader) ListMissingInputs(firstBatch, lastBatch uint64) (missing []Range, err error) {
+	names, err := r.Stores.List(inputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for segment := FindSegment(r.Network, firstBatch); segment.LastBatch <= lastBatch; segment = FindSegment(r.Network, segment.LastBatch+1) {
+		if _, isListed := slices.BinarySearch(names, path.Base(formatName(inputDirectory, segment.FirstBatch))); !isListed {
+			missing = AppendRange(missing, segment)
+		}
+	}
+	return missing, nil
 }
 
 // ListGaps returns the intact gap records, which are not signed.

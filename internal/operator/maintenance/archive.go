@@ -3,19 +3,33 @@ package maintenance
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
-// matcherArchive is the part of a matcher's details that describes its archiving.
-type matcherArchive struct {
+// archiveDetails is the part of a matcher's or ledger node's details that describes its archiving.
+type archiveDetails struct {
 	SnapshotBatch uint64            `json:"snapshot_batch"`
 	Archive       *archiving.Status `json:"archive"`
 }
 
-// checkSpools refuses to wipe a matcher that may hold inputs or snapshots that a store lacks. The other matchers prune
-// their logs to their stable snapshot, and one that was wiped has nothing to upload, so neither proves a further copy.
+func reportsArchive(details json.RawMessage) bool {
+	var decoded archiveDetails
+	return json.Unmarshal(details, &decoded) == nil && decoded.Archive != nil
+}
+
+// CountKeys returns the number of keys that the node id has from batch on, pending ones included.
+func CountKeys(network *protocol.Network, id node.ID, batch uint64) int {
+	return len(slices.CompactFunc(network.ListMembersSince(id, batch), func(a, b protocol.Member) bool { return a.Key == b.Key }))
+}
+
+// checkSpools refuses to wipe a matcher that may hold inputs or snapshots that a store lacks. The other matchers prune their
+// logs to their stable snapshot. A status covers only its own process's disk, so for any other process only the stores prove a copy.
 func (c check) checkSpools() error {
 	if !c.Wipe {
 		return nil
@@ -23,19 +37,53 @@ func (c check) checkSpools() error {
 	var prunedBatch uint64
 	archives := map[node.ID]*archiving.Status{}
 	for _, id := range c.listRoleNodes() {
-		var details matcherArchive
+		var details archiveDetails
 		if json.Unmarshal(c.statuses[id].Details, &details) == nil {
 			prunedBatch, archives[id] = max(prunedBatch, details.SnapshotBatch), details.Archive
 		}
 	}
-	if archive, isReported := archives[c.Node]; isReported {
-		return checkUploaded(c.Node, archive, prunedBatch)
+	archive, isReported := archives[c.Node]
+	currentGeneration := CountKeys(c.network, c.Node, 0) - CountKeys(c.network, c.Node, c.highest.batch)
+	coversCurrent, coversOther := true, currentGeneration > 0
+	if c.Generation != nil {
+		coversCurrent = int(*c.Generation) == currentGeneration
+		coversOther = !coversCurrent
 	}
-	// The spool of a silent matcher is dispensable if the others have uploaded the same objects.
-	for _, id := range c.listRoleNodes() {
-		if err := checkUploaded(id, archives[id], prunedBatch); err != nil {
-			return fmt.Errorf("it does not report its spool, and %w", err)
+	if isReported && coversCurrent {
+		if err := checkUploaded(c.Node, archive, prunedBatch); err != nil {
+			return err
 		}
+	}
+	switch {
+	case coversOther:
+		return c.checkStoredInputs(prunedBatch, "the process of another of its keys", fmt.Sprintf(
+			"A replaced key's process exits with status 0 once a store has all that it holds. --generation %d checks only the key in force", currentGeneration))
+	// After a replacement, a status that is not ready may be the previous process's.
+	case !isReported || currentGeneration > 0 && !c.statuses[c.Node].Ready:
+		return c.checkStoredInputs(prunedBatch, "it", "Start it, so that it uploads and reports its spool")
+	}
+	return nil
+}
+
+// checkStoredInputs returns an error unless Stores have the inputs through prunedBatch, which the silent process may hold.
+func (c check) checkStoredInputs(prunedBatch uint64, process, remedy string) error {
+	if len(c.Stores) == 0 && c.hasArchive {
+		return fmt.Errorf("%s does not report its spool, and no target's configuration names a store that could show its inputs: pass each store as --archive", process)
+	} else if len(c.Stores) == 0 {
+		return nil
+	}
+	// A recovery replaces every matcher's directory.
+	firstBatch := uint64(1)
+	for _, recovery := range c.network.ListRecoveries() {
+		firstBatch = max(firstBatch, recovery.ResumeBatch)
+	}
+	reader := inputarchive.Reader{Network: c.network, Stores: &objectstore.Group{Stores: c.Stores}}
+	missing, err := reader.ListMissingInputs(firstBatch, prunedBatch)
+	if len(missing) > 0 {
+		err = fmt.Errorf("no store has the inputs of batches %d to %d", missing[0].FirstBatch, missing[0].LastBatch)
+	}
+	if err != nil {
+		return fmt.Errorf("%s does not report its spool, and %w. %s", process, err, remedy)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -20,8 +21,10 @@ type Action struct {
 	Node node.ID
 	// Wipe is set if the node's data will be lost too.
 	Wipe bool
-	// Generation selects one key of a ledger node. If it is nil, the action covers the processes of all of its keys.
+	// Generation selects one key of a ledger node or matcher. If it is nil, the action covers the processes of all of its keys.
 	Generation *uint32
+	// Stores must show the inputs that a matcher's process may hold, if that process does not answer.
+	Stores []objectstore.Store
 }
 
 // Check returns nil if settlement continues without a.Node and, for a wipe, a quorum of the other
@@ -33,6 +36,7 @@ func (a Action) Check(network *protocol.Network, statuses []admin.Status) error 
 			continue
 		}
 		c.highest.addStatus(status, a.Node)
+		c.hasArchive = c.hasArchive || reportsArchive(status.Details)
 		if status.Node.Role == node.RoleLedger {
 			replica := replicaStatus{Status: status}
 			if err := json.Unmarshal(status.Details, &replica.details); err != nil {
@@ -63,6 +67,8 @@ type check struct {
 	statuses map[node.ID]admin.Status
 	replicas map[node.ID]replicaStatus
 	highest  highestBatch
+	// hasArchive is set if any node reports stores.
+	hasArchive bool
 }
 
 func (c check) listRoleNodes() []node.ID {
