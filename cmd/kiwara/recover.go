@@ -46,10 +46,13 @@ type recoverPlanCommand struct {
 	StoppedAt   time.Time     `placeholder:"TIME" help:"A time since which no matcher has run, such as 2030-01-31T09:30:00Z. Default: now."`
 	Sign        string        `placeholder:"KEY_FILE" help:"Sign with your matcher's node.key. An existing plan is signed only if your sources give the same one."`
 
-	AcceptedAmendments []protocol.Hash `name:"accept-amendment" sep:"none" placeholder:"HEX" help:"The digest of an archived live amendment that nothing authenticates, and that you know the network to have adopted."`
-	EarlierPlans       []string        `name:"earlier-plan" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"The plan of an earlier recovery that lost records. Needed if no given ledger directory was installed from it."`
-	LedgerChanges      []string        `name:"ledger-change" sep:"none" placeholder:"FILE" help:"A proposed amendment that moves shards or replaces a ledger key, to apply with the recovery. It needs no signature."`
-	TrustEnvelopeKeys  bool            `help:"Recompute batches from the envelope keys of fewer than three matchers. One of them and a trader could then change a result."`
+	AcceptedAmendments  []protocol.Hash `name:"accept-amendment" sep:"none" placeholder:"HEX" help:"The digest of an archived live amendment that nothing authenticates, and that you know the network to have adopted."`
+	AcceptedLostRecords []string        `name:"accept-lost-records" placeholder:"FIRST-LAST" help:"The exact ranges of batches whose records no source has, as the planner's refusal names them."`
+	AbandonedPlans      []string        `name:"abandoned-plan" sep:"none" placeholder:"MARKER" help:"The marker of an installed plan with which no matcher has ever started, as the planner's refusal names it."`
+	LostArchive         bool            `help:"The nodes had an archive, and no store of it survives."`
+	EarlierPlans        []string        `name:"earlier-plan" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"The plan of an earlier recovery that lost records. Needed if no given ledger directory was installed from it."`
+	LedgerChanges       []string        `name:"ledger-change" sep:"none" placeholder:"FILE" help:"A proposed amendment that moves shards or replaces a ledger key, to apply with the recovery. It needs no signature."`
+	TrustEnvelopeKeys   bool            `help:"Recompute batches from the envelope keys of fewer than three matchers. One of them and a trader could then change a result."`
 }
 
 func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
@@ -60,6 +63,7 @@ func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 	}
 	request := disaster.Request{Loss: c.Lost, StoppedAt: c.StoppedAt, OnBatch: newBatchProgress("read")}
 	request.AcceptedAmendments, request.TrustsEnvelopeKeys = c.AcceptedAmendments, c.TrustEnvelopeKeys
+	request.AcceptedLostRecords, request.AbandonedPlans, request.IsArchiveLost = c.AcceptedLostRecords, c.AbandonedPlans, c.LostArchive
 	if c.StoppedAt.IsZero() {
 		request.StoppedAt = time.Now().Truncate(time.Second).Add(time.Second)
 	} else if time.Until(c.StoppedAt) > 24*time.Hour {

@@ -2,6 +2,7 @@ package memberchange
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,6 +48,7 @@ func TestAuditLearnsAReplacedKeyFromTheArchive(t *testing.T) {
 		require.NoError(t, c.Terminate(id))
 	}
 	c.RequireSuccess("audit --genesis %s --archive %s --to %d", c.GenesisPath(), store, lastBatch)
+	c.checkPlanLearnsTheKey(store, lastBatch)
 
 	// The results arrive before a snapshot that names the amendment.
 	root := filepath.Join(store, c.Network().ID.String())
@@ -81,4 +83,23 @@ func TestAuditLearnsAReplacedKeyFromTheArchive(t *testing.T) {
 	_, err = archive.SelectRange(audit.Bound{}, audit.Bound{})
 	require.NoError(t, err)
 	require.Empty(t, archive.Network.LiveAmendments())
+}
+
+// checkPlanLearnsTheKey plans from a copy of store that was switched on after the replacement: it has no inputs, and only the snapshot of snapshotBatch.
+func (c *amendedCluster) checkPlanLearnsTheKey(store string, snapshotBatch uint64) {
+	copied := filepath.Join(c.Shell.Directory, "late-store")
+	source, root := filepath.Join(store, c.Network().ID.String()), filepath.Join(copied, c.Network().ID.String())
+	for _, name := range []string{"results", "amendments"} {
+		require.NoError(c.t, os.CopyFS(filepath.Join(root, name), os.DirFS(filepath.Join(source, name))))
+	}
+	snapshotName := fmt.Sprintf("snapshots/%012d", snapshotBatch)
+	content, err := os.ReadFile(filepath.Join(source, snapshotName))
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.Mkdir(filepath.Join(root, "snapshots"), 0o700))
+	require.NoError(c.t, os.WriteFile(filepath.Join(root, snapshotName), content, 0o600))
+
+	arguments := fmt.Sprintf("--lost everything --genesis %s --archive %s", c.GenesisPath(), copied)
+	require.Contains(c.t, c.RequireSuccess("recover plan late-plan %s", arguments), "node=matcher:6")
+	require.NoError(c.t, os.RemoveAll(filepath.Join(root, "amendments")))
+	c.RequireFailure("put the replaced keys in force again", "recover plan refused-plan %s", arguments)
 }

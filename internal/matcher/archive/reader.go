@@ -57,6 +57,28 @@ func (r Reader) ReadClaimedAmendments(batch uint64) ([]protocol.LiveAmendment, e
 	})
 }
 
+// AdoptClaimedAmendments gives Network the keys that may have signed the snapshot of batch. It adopts the amendments that the
+// snapshot claims, as far as readConfirmed returns a copy that the keys of the preceding ones have signed and confirmed.
+// Network must be discarded unless it then verifies the snapshot, because the stores also keep amendments that a recovery has lost.
+func (r Reader) AdoptClaimedAmendments(batch uint64, readConfirmed func(*protocol.LiveAmendment) (*protocol.LiveAmendment, error)) error {
+	claimed, err := r.ReadClaimedAmendments(batch)
+	if err != nil {
+		return err
+	}
+	for index := len(r.Network.LiveAmendments()); index < len(claimed); index++ {
+		confirmed, err := readConfirmed(&claimed[index])
+		if err == nil {
+			err = r.Network.Adopt(confirmed)
+		}
+		if storage.IsUnavailable(err) {
+			return err
+		} else if err != nil {
+			break
+		}
+	}
+	return nil
+}
+
 // ReadInputs returns the segment that contains batch.
 func (r Reader) ReadInputs(batch uint64) (*Inputs, error) {
 	batches, stores := FindSegment(r.Network, batch), r.Stores

@@ -30,6 +30,15 @@ func OpenSpoolStore(owner fmt.Stringer, root storage.FS) (objectstore.Store, err
 	return spoolStore{fmt.Sprint("the spool of ", owner), directory}, nil
 }
 
+// HasSpool reports whether the matcher with the data directory root has ever had a store.
+func HasSpool(root storage.FS) (bool, error) {
+	_, err := root.OpenSub(spoolDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 func (s spoolStore) String() string { return s.name }
 
 func (spoolStore) Put(string, []byte) error { return errors.ErrUnsupported }

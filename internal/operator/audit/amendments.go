@@ -29,7 +29,7 @@ func (a *Archive) adoptSnapshotAmendments(batch uint64) error {
 	reader := a.newInputReader()
 	_, err := replay.RestoreArchived(a.Genesis, reader, batch)
 	if err != nil && !storage.IsUnavailable(err) {
-		if err = a.adoptConfirmedCopies(reader.Network, batch); err == nil {
+		if err = reader.AdoptClaimedAmendments(batch, resultarchive.NewReader(reader.Network, a.Stores).ReadConfirmedAmendment); err == nil {
 			_, err = replay.RestoreArchived(a.Genesis, reader, batch)
 		}
 	}
@@ -38,28 +38,6 @@ func (a *Archive) adoptSnapshotAmendments(batch uint64) error {
 		err = a.Network.AdoptFinalized(&amendments[index])
 	}
 	return err
-}
-
-// adoptConfirmedCopies gives network the keys that may have signed the snapshot of batch. It adopts the amendments that the
-// snapshot claims, as far as the stores have a copy that the keys of the preceding ones have signed and confirmed.
-func (a *Archive) adoptConfirmedCopies(network *protocol.Network, batch uint64) error {
-	claimed, err := a.newInputReader().ReadClaimedAmendments(batch)
-	if err != nil {
-		return err
-	}
-	results := resultarchive.NewReader(network, a.Stores)
-	for index := len(network.LiveAmendments()); index < len(claimed); index++ {
-		confirmed, err := results.ReadConfirmedAmendment(&claimed[index])
-		if err == nil {
-			err = network.Adopt(confirmed)
-		}
-		if storage.IsUnavailable(err) {
-			return err
-		} else if err != nil {
-			break
-		}
-	}
-	return nil
 }
 
 // missingAmendmentAdvice accompanies an error of checkNewestSnapshotKeys.

@@ -68,10 +68,13 @@ func (a *archiveReplay) adoptAmendments() error {
 		if err != nil {
 			return err
 		}
-		if len(network.LiveAmendments()) > knownCount && newest.Exchange.Header().Batch < slices.Max(a.snapshotBatches) {
+		keyErr := a.adoptLaterSnapshotAmendments(newest.Exchange.Header().Batch)
+		if storage.IsUnavailable(keyErr) {
+			return keyErr
+		} else if len(network.LiveAmendments()) > knownCount && newest.Exchange.Header().Batch < slices.Max(a.snapshotBatches) {
 			continue
 		} else if unproven == nil {
-			return nil
+			return keyErr
 		}
 		return fmt.Errorf("live amendment %d, %.200q from batch %d, is in the archived inputs after batch %d, but nothing shows that the network has adopted it. "+
 			"If it has, add a data directory or an --amendment that holds it, or pass --accept-amendment %s. Otherwise a store has been altered: omit it, or remove those inputs",

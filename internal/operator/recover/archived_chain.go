@@ -2,6 +2,8 @@ package recover
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -30,6 +32,39 @@ func checkArchivedChain(network *protocol.Network, stores []objectstore.Store, b
 		return fmt.Errorf("%w. %s", err, secondChainAdvice)
 	}
 	return err
+}
+
+// checkRecomputedChain returns an error unless the results in Plan.Results, which fill the stores' lost segments up to base,
+// continue the hash chain on both sides. checkArchivedChain cannot see across such a segment.
+func (b *planBuilder) checkRecomputedChain(base protocol.ResultHeader) error {
+	headers := map[uint64]protocol.ResultHeader{}
+	for _, result := range b.Plan.Results {
+		headers[result.Header.Batch] = result.Header
+	}
+	if last, isRecomputed := headers[base.Batch]; isRecomputed && last != base {
+		return fmt.Errorf("the snapshot of batch %d has result %s, but another source has %s. %s", base.Batch, base.Digest(b.Network), last.Digest(b.Network), secondChainAdvice)
+	}
+	headers[base.Batch] = base
+	for _, result := range b.Plan.Results {
+		for _, batch := range []uint64{result.Header.Batch - 1, result.Header.Batch + 1} {
+			if _, isKnown := headers[batch]; isKnown || batch == 0 || batch > base.Batch || b.Network.FindRecovery(batch) != nil {
+				continue
+			}
+			header, err := b.results.archive.ReadHeader(batch)
+			if storage.IsUnavailable(err) {
+				return err
+			} else if err == nil {
+				headers[batch] = header
+			}
+		}
+	}
+	for _, batch := range slices.Sorted(maps.Keys(headers)) {
+		previous, isKnown := headers[batch-1]
+		if expected := previous.Digest(b.Network); isKnown && b.Network.FindRecovery(batch) == nil && headers[batch].Previous != expected {
+			return fmt.Errorf("batch %d follows header %s, expected %s. %s", batch, headers[batch].Previous, expected, secondChainAdvice)
+		}
+	}
+	return nil
 }
 
 // checkArchive checks the results and the snapshot from which an empty log is filled.

@@ -3,6 +3,7 @@ package recover
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -48,6 +49,12 @@ type Request struct {
 	StoppedAt time.Time
 	// AcceptedAmendments holds the digests of archived live amendments that the operators know the network to have adopted.
 	AcceptedAmendments []protocol.Hash
+	// AcceptedLostRecords names, as FormatRange does, each range of batches whose records the operators know to be lost.
+	AcceptedLostRecords []string
+	// AbandonedPlans names the markers of the installed plans with which the operators know that no matcher has started.
+	AbandonedPlans []string
+	// IsArchiveLost says that Stores is empty because no store survives.
+	IsArchiveLost bool
 	// LedgerChanges moves shards or replaces ledger keys with the recovery. A halted network cannot finalize such an amendment.
 	LedgerChanges []protocol.Change
 	// TrustsEnvelopeKeys accepts the keys of fewer than f + 1 matchers, if they open every envelope and no matcher has others.
@@ -108,6 +115,9 @@ const unreadableSourceAdvice = "Repeat this command once it is readable. If the 
 
 // buildPlan takes b.Sources without their guards.
 func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
+	if err := b.checkArchiveGiven(); err != nil {
+		return err
+	}
 	if err := b.openSources(b.results, unguarded); err != nil {
 		return err
 	}
@@ -124,6 +134,9 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 	if err := b.writeBaseSnapshot(); err != nil {
 		return err
 	}
+	if err := b.checkLostRecordsAccepted(); err != nil {
+		return err
+	}
 	b.Plan.DiscardedLogs = b.listDiscardedLogs()
 	if b.Loss != LostLedger {
 		if err := b.planRestart(); err != nil {
@@ -138,6 +151,9 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
 	var err error
 	if b.Plan.ReplacedMarkers, err = b.Plan.listOtherMarkers(b.Network, b.Stores); err != nil {
+		return err
+	}
+	if err := b.checkPlansAbandoned(); err != nil {
 		return err
 	}
 	return b.restoreSignatures()
@@ -192,6 +208,8 @@ type planBuilder struct {
 	rebuilder *exchange.Rebuilder
 	// baseSnapshot is that of Plan.getBaseBatch.
 	baseSnapshot certifiedSnapshot
+	// missingRecords holds the batches of the stores' lost segments that no source has, the first of which is MissingBatch.
+	missingRecords []inputarchive.Range
 	// statedVoters is what the slices of LastHeader state, or nil.
 	statedVoters *protocol.Voters
 	// archivedAmendments are those of the newest archived snapshot.
@@ -220,6 +238,9 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 		return err
 	}
 	if err := b.recomputeMissingSegments(ctx, base.Exchange.Header().Batch); err != nil {
+		return err
+	}
+	if err := b.checkRecomputedChain(base.Exchange.Header()); err != nil {
 		return err
 	}
 	b.setBase(base)
@@ -273,6 +294,7 @@ func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch ui
 				return err
 			} else if err != nil {
 				b.MissingBatch = cmp.Or(b.MissingBatch, batch)
+				b.missingRecords = inputarchive.AppendRange(b.missingRecords, inputarchive.Range{FirstBatch: batch, LastBatch: lastBatch})
 				break
 			}
 			if err := b.writeRecomputed(entry); err != nil {
@@ -364,6 +386,9 @@ func (b *planBuilder) checkLoss() error {
 		return fmt.Errorf("the sources end at batch %d, but %w, and %s. %s", b.Plan.LastBatch, err, readErr.Error(), unreadableSourceAdvice)
 	} else if readErr != nil && missingBatch != 0 {
 		return fmt.Errorf("no source has batch %d, but %s. %s", missingBatch, readErr.Error(), unreadableSourceAdvice)
+	}
+	if errors.Is(b.EndReason, protocol.ErrReplacedKey) {
+		return fmt.Errorf("the sources end at batch %d: %w. %s", b.Plan.LastBatch, b.EndReason, replacedKeyAdvice)
 	}
 	if err == nil || b.Loss == LostEverything {
 		return nil

@@ -72,7 +72,9 @@ func (c *testCluster) newRequest(loss Loss, sources ...node.ID) Request {
 	return request
 }
 
-func buildSignedPlan(t *testing.T, request Request) signedPlan {
+// buildSignedPlan accepts the loss of lostRecords, and requires that the plan loses no others.
+func buildSignedPlan(t *testing.T, request Request, lostRecords ...string) signedPlan {
+	request.AcceptedLostRecords = lostRecords
 	files := memoryfs.New().Root()
 	report, err := BuildPlan(t.Context(), request, files)
 	require.NoError(t, err)

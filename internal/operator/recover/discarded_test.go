@@ -59,7 +59,9 @@ func TestAbandonedPlanLeavesOnlyItsMarkerInTheStores(t *testing.T) {
 	marker := formatPlanMarker(c.Network, abandoned.Plan.GetRecovery())
 	require.ElementsMatch(t, append(expected, "snapshots/"+marker), c.stores[0].ListAll())
 
-	plan := buildSignedPlan(t, c.newRequest(LostEverything, id))
+	request := c.newRequest(LostEverything, id)
+	request.AbandonedPlans = []string{marker}
+	plan := buildSignedPlan(t, request)
 	require.InDelta(t, 75, plan.Plan.LastBatch, 1)
 	require.Equal(t, []string{marker}, plan.Plan.ReplacedMarkers)
 	require.NoError(t, c.installPlan(plan, node.Matcher(0), memoryfs.New().Root()))

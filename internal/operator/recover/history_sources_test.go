@@ -83,7 +83,7 @@ func TestRecoveryTreatsADamagedSegmentAsLost(t *testing.T) {
 
 	c.corruptObject(segmentName)
 	c.removeObjects(func(name string) bool { return name == "inputs/000000000001" })
-	plan := buildSignedPlan(t, c.newRequest(LostEverything))
+	plan := buildSignedPlan(t, c.newRequest(LostEverything), "1-40")
 	require.EqualValues(t, 1, plan.MissingBatch)
 	require.NoError(t, c.installPlan(plan, node.Ledger(0), memoryfs.New().Root()))
 }

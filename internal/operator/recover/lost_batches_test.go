@@ -64,7 +64,7 @@ func TestPlanContinuesFromASnapshotBeyondTheArchivedResults(t *testing.T) {
 			t.Parallel()
 			c := startClusterWithLostRecords(t, test.rules)
 			c.retainedBatches = test.retainedBatches
-			plan := buildSignedPlan(t, c.newRequest(LostEverything))
+			plan := buildSignedPlan(t, c.newRequest(LostEverything), "51-100")
 			require.EqualValues(t, 120, plan.Plan.LastBatch)
 			require.Equal(t, []inputarchive.Range{{FirstBatch: 51, LastBatch: 100}}, plan.Plan.LostRecords)
 			c.restartFromPlan(plan)
@@ -82,7 +82,7 @@ func TestLostLedgerContinuesFromASnapshotWithAStaleSurvivor(t *testing.T) {
 	for _, id := range ids {
 		c.StopNode(id)
 	}
-	plan := buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 3), survivor.Node)...))
+	plan := buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 3), survivor.Node)...), "56-100")
 	require.Equal(t, []inputarchive.Range{{FirstBatch: 56, LastBatch: 100}}, plan.Plan.LostRecords)
 	require.GreaterOrEqual(t, plan.Plan.LastBatch, uint64(125))
 	for _, id := range slices.Concat(ids, ids) {
@@ -100,7 +100,7 @@ func TestLostLedgerContinuesFromASnapshotWithAStaleSurvivor(t *testing.T) {
 func TestInstallRefusesAnotherBaseSnapshot(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithLostRecords(t, protocol.LatestRules)
-	plan := buildSignedPlan(t, c.newRequest(LostEverything))
+	plan := buildSignedPlan(t, c.newRequest(LostEverything), "51-100")
 	content, certificate, err := inputarchive.Reader{Network: c.Network, Stores: newStoreGroup(c.listStores())}.ReadSnapshot(40)
 	require.NoError(t, errors.Join(err, storage.WriteFile(plan.files, baseContentName, content), storage.WriteFile(plan.files, baseCertificateName, certificate)))
 	require.ErrorContains(t, c.installPlan(plan, node.Ledger(0), memoryfs.New().Root()), "snapshot batch is 40")

@@ -71,7 +71,7 @@ func TestPlanWithoutAnArchiveContinuesFromAMatchersSnapshot(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			c, ids := stopClusterWithStaleSurvivor(t, test.survivorBatch)
-			plan := buildSignedPlan(t, c.newRequest(test.loss, append(listMatchers(1, 3), node.Ledger(0))...))
+			plan := buildSignedPlan(t, c.newRequest(test.loss, append(listMatchers(1, 3), node.Ledger(0))...), fmt.Sprintf("%d-40", test.survivorBatch+1))
 			require.GreaterOrEqual(t, plan.Plan.LastBatch, uint64(70))
 			lost := inputarchive.Range{FirstBatch: test.survivorBatch + 1, LastBatch: 40}
 			require.Equal(t, []inputarchive.Range{lost}, plan.Plan.LostRecords)
@@ -98,9 +98,9 @@ func TestPlanSkipsAnAlteredSnapshotOfAMatcher(t *testing.T) {
 	content[len(content)-1] ^= 1
 	require.NoError(t, files.WriteContent(40, slices.Values([][]byte{content})))
 
-	plan := buildSignedPlan(t, c.newRequest(LostEverything, node.Matcher(1), node.Ledger(0)))
+	plan := buildSignedPlan(t, c.newRequest(LostEverything, node.Matcher(1), node.Ledger(0)), "29-60")
 	require.EqualValues(t, 60, plan.Plan.LastBatch)
-	plan = buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 4), node.Ledger(0))...))
+	plan = buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 4), node.Ledger(0))...), "29-40")
 	require.GreaterOrEqual(t, plan.Plan.LastBatch, uint64(70))
 	require.NoError(t, c.installPlan(plan, node.Ledger(1), memoryfs.New().Root()))
 }
@@ -109,7 +109,7 @@ func TestLaterPlanPassesTheRecordsThatAnEarlierOneLost(t *testing.T) {
 	t.Parallel()
 	c, ids := stopClusterWithStaleSurvivor(t, 28)
 	lost := inputarchive.Range{FirstBatch: 29, LastBatch: 40}
-	firstPlan := buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 3), node.Ledger(0))...))
+	firstPlan := buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 3), node.Ledger(0))...), FormatRange(lost))
 	c.installAndStart(firstPlan, ids)
 	c.waitForReadyLedgers(firstPlan.Plan.GetResumeBatch(), lost)
 	// Ledger nodes 1 and 2 refill empty disks, so only node 0 has the snapshot of batch 40.
@@ -126,7 +126,7 @@ func TestLaterPlanPassesTheRecordsThatAnEarlierOneLost(t *testing.T) {
 		c.StopNode(id)
 	}
 	buildPlan := func(request Request) signedPlan {
-		plan := buildSignedPlan(t, request)
+		plan := buildSignedPlan(t, request, FormatRange(lost))
 		require.GreaterOrEqual(t, plan.Plan.LastBatch, settledBatch)
 		require.Equal(t, []inputarchive.Range{lost}, plan.Plan.LostRecords)
 		return plan

@@ -121,7 +121,7 @@ func TestLedgerNodeThatDoesNotPruneStartsAfterALostSegment(t *testing.T) {
 	c.removeObjects(func(name string) bool {
 		return name == "results/0001/000000000001.segment" || name == "inputs/000000000001"
 	})
-	plan := buildSignedPlan(t, c.newRequest(LostEverything))
+	plan := buildSignedPlan(t, c.newRequest(LostEverything), "1-40")
 	require.EqualValues(t, 1, plan.MissingBatch)
 	c.restartFromPlan(plan)
 	c.runUntilSettled(plan.Plan.GetResumeBatch() + 5)
@@ -138,7 +138,7 @@ func TestInstallationOmitsOnlyTheLostSegment(t *testing.T) {
 	c.removeObjects(func(name string) bool {
 		return name == "results/0001/000000000001.segment" || name == "inputs/000000000001"
 	})
-	installation := c.newInstallation(buildSignedPlan(t, c.newRequest(LostEverything)), id, memoryfs.New().Root())
+	installation := c.newInstallation(buildSignedPlan(t, c.newRequest(LostEverything), "1-40"), id, memoryfs.New().Root())
 	for range 2 {
 		require.NoError(t, installation.Install(t.Context()))
 		logs, err := openLogs(installation.Network, installation.Target, nil)

@@ -168,7 +168,7 @@ func TestPlanRecomputesASegmentThatEveryStoreHasLost(t *testing.T) {
 	c.removeObjects(func(name string) bool {
 		return name == "inputs/000000000051" || name == "results/0001/000000000041.segment"
 	})
-	incomplete := buildSignedPlan(t, c.newRequest(LostEverything))
+	incomplete := buildSignedPlan(t, c.newRequest(LostEverything), "51-80")
 	require.Equal(t, plan.LastHeader, incomplete.LastHeader)
 	require.EqualValues(t, 51, incomplete.MissingBatch)
 }

@@ -1,8 +1,13 @@
 package recover
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
@@ -50,4 +55,34 @@ func (s *archivedSnapshots) restoreNewest(lastBatch uint64) (*snapshot.State, er
 		}
 	}
 	panic("the genesis is unreadable")
+}
+
+const replacedKeyAdvice = "A plan without that amendment would lose the later batches, and put the replaced keys in force again. " +
+	"Add a data directory or an --amendment that holds it. If the network has no such amendment, remove the altered copy or omit its source"
+
+// adoptLaterSnapshotAmendments takes those of the newest snapshot after batch that the stores' confirmed amendments verify.
+// Without one, it returns an error if keys that no source introduces have signed such a snapshot.
+func (s *archivedSnapshots) adoptLaterSnapshotAmendments(batch uint64) (keyErr error) {
+	for _, laterBatch := range slices.Backward(s.listSnapshotsUpTo(math.MaxUint64)) {
+		if laterBatch <= batch {
+			break
+		}
+		reader := inputarchive.Reader{Network: s.archive.Network.Clone(), Stores: s.archive.Stores}
+		err := reader.AdoptClaimedAmendments(laterBatch, resultarchive.NewReader(reader.Network, reader.Stores).ReadConfirmedAmendment)
+		if err == nil {
+			_, err = replay.RestoreArchived(s.genesis, reader, laterBatch)
+		}
+		switch {
+		case err == nil:
+			for _, amendment := range reader.Network.LiveAmendments() {
+				err = cmp.Or(err, s.archive.Network.AdoptFinalized(&amendment))
+			}
+			return err
+		case storage.IsUnavailable(err):
+			return err
+		case errors.Is(err, protocol.ErrReplacedKey) && keyErr == nil:
+			keyErr = fmt.Errorf("the snapshot of batch %d: %w. %s", laterBatch, err, replacedKeyAdvice)
+		}
+	}
+	return keyErr
 }

@@ -41,6 +41,15 @@ func OpenForNode(dataDirectory storage.FS, namespace string, configuredPaths map
 	return stores, err
 }
 
+// HasStoreRecords reports whether the node with dataDirectory has ever used a directory store.
+func HasStoreRecords(dataDirectory storage.FS) (bool, error) {
+	_, err := dataDirectory.OpenSub(recordDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 func formatRecordName(configuredPath string) string {
 	digest := sha256.Sum256([]byte(filepath.Clean(configuredPath)))
 	return fmt.Sprintf("%x", digest[:recordNameBytes])
