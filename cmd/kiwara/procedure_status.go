@@ -2,16 +2,19 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/node/governance"
+	disaster "kiwara.example/kiwara/internal/operator/recover"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -36,13 +39,16 @@ func describeMissingSigners(network *protocol.Network, count int, indexes []int,
 	return fmt.Sprintf("%d more %s, from any of %s.", count, noun, strings.Join(names, ", "))
 }
 
-// checkNodesInService reports each node that target does not see ready at or after batch.
-func checkNodesInService(ctx context.Context, target string, batch uint64) error {
+// checkNodesInService reports each node that target does not see ready at or after batch, and the replicas that
+// keep the ledger configuration numbered minVoters from taking over.
+func checkNodesInService(ctx context.Context, target string, batch uint64, minVoters uint32) error {
 	sources, err := resolveStatusTarget(target)
 	if err != nil {
 		return err
 	}
-	for _, report := range fetchNetworkReports(ctx, sources[0], adminRequestTimeout) {
+	reports := fetchNetworkReports(ctx, sources[0], adminRequestTimeout)
+	err = checkVoters(listStatuses(reports), minVoters)
+	for _, report := range reports {
 		switch {
 		case report.Status == nil:
 			err = reportMissing("%s is unreachable: %s", report.Target, report.Error)
@@ -54,6 +60,26 @@ func checkNodesInService(ctx context.Context, target string, batch uint64) error
 		fmt.Fprintf(&stdout, "Nothing is missing: every node is ready, at batch %d or later.\n", batch)
 	}
 	return err
+}
+
+// checkVoters requires that each matcher among statuses, and at least one, has the configuration minVoters or a later one as its voters.
+func checkVoters(statuses []admin.Status, minVoters uint32) error {
+	isShown := minVoters == 0
+	for _, status := range statuses {
+		var details matcher.Details
+		if status.Node.Role != node.RoleMatcher || json.Unmarshal(status.Details, &details) != nil {
+			continue
+		}
+		if details.Voters.Current < minVoters {
+			return reportMissing("the change of voters. %s has configuration %d, expected %d, so the previous hosts and keys still vote. These replicas are not ready: %q",
+				status.Node, details.Voters.Current, minVoters, details.UnreadyReplicas)
+		}
+		isShown = true
+	}
+	if !isShown {
+		return reportMissing("a matcher's status that shows configuration %d as the voters.", minVoters)
+	}
+	return nil
 }
 
 type amendmentStatusCommand struct {
@@ -85,7 +111,15 @@ func (c *amendmentStatusCommand) Run(ctx context.Context) error {
 	case state.Batch < amendment.EffectiveBatch:
 		return reportMissing("%s. It is confirmed, so start any new process that it names.", describeFutureBatch(network, state.Batch, amendment.EffectiveBatch))
 	}
-	return checkNodesInService(ctx, c.Target, amendment.EffectiveBatch)
+	return checkNodesInService(ctx, c.Target, amendment.EffectiveBatch, getVotersAfter(network, amendment))
+}
+
+// getVotersAfter returns the number of the ledger configuration that the adopted amendment starts, or 0 if it starts none.
+func getVotersAfter(network *protocol.Network, amendment *protocol.LiveAmendment) uint32 {
+	if network.GetConfiguration(amendment.Sequence) == nil {
+		return 0
+	}
+	return amendment.Sequence
 }
 
 func describeFutureBatch(network *protocol.Network, currentBatch, batch uint64) string {
@@ -130,5 +164,24 @@ func (c *recoverStatusCommand) Run(ctx context.Context) error {
 	if c.Target == "" {
 		return reportMissing("each node's 'kiwara recover install' and start, unless done. Name your started node to see which are not in service.")
 	}
-	return checkNodesInService(ctx, c.Target, plan.GetResumeBatch())
+	if err := c.checkAdopted(ctx, plan); err != nil {
+		return err
+	}
+	return checkNodesInService(ctx, c.Target, plan.GetResumeBatch(), 0)
+}
+
+// checkAdopted requires that Target runs with each amendment of plan. A network without them reaches the same batch numbers.
+func (c *recoverStatusCommand) checkAdopted(ctx context.Context, plan *disaster.Plan) error {
+	state, err := fetchGovernance(ctx, c.Target)
+	if err != nil {
+		return reportMissing("%s", err)
+	} else if state.Network != plan.NetworkID {
+		return fmt.Errorf("%s belongs to network %s, expected %s", c.Target, state.Network, plan.NetworkID)
+	}
+	for index, expected := range plan.Amendments {
+		if index >= len(state.Amendments) || !state.Amendments[index].HasSameContent(&expected) {
+			return reportMissing("the installation of this plan. %s runs without its live amendment %d, of kind %s.", state.Node, expected.Sequence, escapeText(string(expected.Change.Kind)))
+		}
+	}
+	return nil
 }
