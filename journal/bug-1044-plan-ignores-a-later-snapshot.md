@@ -33,3 +33,14 @@ The planner must treat both alike. The first needs one fault, and ending early t
 One with a log deletes nothing that may be the only copy, so its pruning stops there.
 
 **Tests.** `TestPlanContinuesFromASnapshotBeyondTheArchivedResults`, with and without pruning and under rules 1, and `TestLostLedgerContinuesFromASnapshotWithAStaleSurvivor` run the recovered network until it has verified its state and archived new batches.
+
+## The jump needs the operator's word
+
+**Found by** an independent audit of 0.6.0: the jump was the default, so a second chain's snapshot or an omitted source cost only a `MISSING` line and exit status 0.
+
+**Fix.** No evidence can exist, so the planner refuses until `--accept-lost-records` names exactly the ranges that its sources lack. That includes the batches of a lost segment that it cannot recompute, unless the ledger survives.
+A flag without a range was rejected, because a runbook would carry it into a recovery with a forgotten source.
+
+**Cost.** One more run of the planner, and the same flag for each signer and each later plan that passes the range.
+
+**Tests.** `TestPlanSkipsOnlyTheRecordsThatTheRequestNames` and `TestPlanJoinsNoSecondChainAfterLostBatches`.

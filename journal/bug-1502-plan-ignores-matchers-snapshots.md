@@ -23,3 +23,13 @@ A snapshot in a directory is stable only once its batch has settled, so the plan
 
 **Tests.** `TestPlanWithoutAnArchiveContinuesFromAMatchersSnapshot` runs the recovered network, and then wipes a ledger node. `TestPlanSkipsAnAlteredSnapshotOfAMatcher` damages one copy. Both fail without the fix.
 On real processes, with a survivor at batch 43, `--lost ledger` refused before the fix. After it, the plan restored batch 67 without the records of 44 to 50, and the network settled 600 more batches.
+
+## A forgotten archive
+
+**Found by** an independent audit of 0.6.0, from the consequence above.
+
+**Fix.** Lost records now [need their range](bug-1044-plan-ignores-a-later-snapshot.md). `--lost everything` accepts any loss at the end, so without stores it also fails if a directory has a spool or the record of a directory store, unless `--lost-archive` is given.
+
+**Limits.** A ledger node's directory shows no bucket, and no directory shows that one of several stores was omitted.
+
+**Test.** `TestPlanRefusesAForgottenArchive`.

@@ -16,3 +16,14 @@
 **Limits.** The check reads the first shard that has each batch, and cannot see across a segment that every shard has lost; `TestChainCheckFindsASecondChainAfterALostSegment` is expected to fail. The operator removes the second chain's objects, by their modification times.
 
 **Tests.** `TestSecondChainExtendsNoArchivedResults` and `TestRecoveryRefusesAnArchiveOfTwoChains`. The tester's script counts any refusal as a failure, so an adapted copy follows the error's advice and plans again. It passes with and without pruning, and with a short second chain.
+
+## Across a lost segment
+
+**Found by** an independent audit of 0.6.0.
+
+**Fix.** If the planner recomputes a lost segment, `checkRecomputedChain` compares both of its ends with their neighbours. Otherwise nothing links the two sides, and the planner refuses until the operator [names the range](bug-1044-plan-ignores-a-later-snapshot.md).
+`CheckChain` alone still cannot see it, and no check can once the range is accepted.
+
+**Cost.** Two header reads per recomputed segment.
+
+**Test.** `TestPlanJoinsNoSecondChainAfterLostBatches`.

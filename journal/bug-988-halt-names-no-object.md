@@ -23,3 +23,13 @@
 **Two plans.** The snapshot also kept a node from getting a second plan by mistake (bug 113). A marker that only `kiwara recover` reads now does that. A plan lists the markers that existed when it was built, and `install` refuses it for any other. So a plan that replaces an abandoned one needs no cleanup, and the abandoned one is refused from then on.
 
 **Tests.** `TestSnapshotOfAnAbandonedPlanStopsNoMatcher` and `TestAbandonedPlanLeavesOnlyItsMarkerInTheStores` fail without the fix. The tests of a snapshot that an earlier release has uploaded now write it themselves.
+
+## A later plan omitted the recovery
+
+**Found by** an independent audit of 0.6.0: in the time described under "Cost", only a warning and the signers' reading kept a second plan from reusing batch numbers.
+
+**Fix.** The marker precedes every start under a plan. The planner now fails on one whose recovery it lacks, until it gets that recovery as `--amendment`, or the marker as `--abandoned-plan`.
+
+**Cost.** Replacing an abandoned plan takes one more flag. Without an archive there is no marker, so a plan from backups that precede a recovery still omits it.
+
+**Test.** `TestPlanOmitsNoEarlierRecovery`.
