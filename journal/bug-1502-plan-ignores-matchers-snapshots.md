@@ -33,3 +33,5 @@ On real processes, with a survivor at batch 43, `--lost ledger` refused before t
 **Limits.** A ledger node's directory shows no bucket, and no directory shows that one of several stores was omitted.
 
 **Test.** `TestPlanRefusesAForgottenArchive`.
+
+**Wrong guess.** That the directory `stores` shows an archive. Release 0.5.0 created it on every node, as `TestDisasterAfterAMoveOfAnEarlierRelease` showed, so only a record's name counts.

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -43,11 +45,15 @@ func OpenForNode(dataDirectory storage.FS, namespace string, configuredPaths map
 
 // HasStoreRecords reports whether the node with dataDirectory has ever used a directory store.
 func HasStoreRecords(dataDirectory storage.FS) (bool, error) {
-	_, err := dataDirectory.OpenSub(recordDirectory)
+	directory, err := dataDirectory.OpenSub(recordDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return err == nil, err
+	// Release 0.5.0 left another file there, also without a store.
+	names, err := directory.List()
+	return slices.ContainsFunc(names, func(name string) bool { return len(name) == hex.EncodedLen(recordNameBytes) }), err
 }
 
 func formatRecordName(configuredPath string) string {
