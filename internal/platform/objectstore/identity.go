@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -39,6 +41,19 @@ func OpenForNode(dataDirectory storage.FS, namespace string, configuredPaths map
 		}
 	}
 	return stores, err
+}
+
+// HasStoreRecords reports whether the node with dataDirectory has ever used a directory store.
+func HasStoreRecords(dataDirectory storage.FS) (bool, error) {
+	directory, err := dataDirectory.OpenSub(recordDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	// Release 0.5.0 left another file there, also without a store.
+	names, err := directory.List()
+	return slices.ContainsFunc(names, func(name string) bool { return len(name) == hex.EncodedLen(recordNameBytes) }), err
 }
 
 func formatRecordName(configuredPath string) string {
