@@ -22,6 +22,6 @@ One find gives `applied`, and two denials the envelope's own result. `kiwara res
 **Rejected on paper.** Giving no handle: the manual of 0.6.0 says that a 504 without one means that the order opened. Answering `unknown` for good: the 504 of 0.6.0 says to resolve the handle, so a program may repeat that until it is definite.
 Hiding the terms in an ID prefix, as before: the SDKs would accept that handle and describe only the envelope.
 
-**Cost.** Such a search dials every serving gateway, at most eight searches at a time, and reads up to a day's movements. It gets 503 without two answers. The handle is 64 characters longer, and the SDKs and bridges of 0.6.0 refuse it. A request that is still pending can take effect after the resolution.
+**Cost.** Such a search dials every serving gateway, at most eight searches at a time, and reads up to a day's movements. It gets 503 without two answers. The handle is 64 characters longer, and the SDKs and bridges of 0.6.0 refuse it. A request that was still pending could take effect after the resolution, which is [bug 3586](bug-3586-keyed-handle-ignores-pending-retry.md).
 
 **Tests.** `TestKeyedHandleResolvesToTheEffectOfAnEqualRequest`, `TestOneOfTwoGatewaysCannotDenyTheUseOfAKey`.

@@ -62,3 +62,23 @@ func TestOneOfTwoGatewaysCannotDenyTheUseOfAKey(t *testing.T) {
 		b.startRequest(b.obtainResolutionRequest(testTransfer, "key"), "").expectReply(503, `still unknown.*connection refused`)
 	})
 }
+
+// Bug 3586.
+func TestKeyedHandleWaitsForAPendingRetry(t *testing.T) {
+	for name, line := range map[string]string{"order": testOrder, "transfer": testTransfer} {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, func(_ *testing.T, exchange *modelexchange.Exchange, b *modelBridge) {
+				exchange.SetFaults(modelexchange.Faults{LossPercent: 100})
+				resolution := b.obtainResolutionRequest(line, "key")
+				b.startRequest(resolution, "").expectReply(200, `"state":"expired"`)
+				exchange.SetFaults(modelexchange.Faults{})
+				exchange.SetStopped(true)
+				b.obtainResolutionRequest(line, "key")
+				b.startRequest(resolution+"?timeout=1s", "").expectReply(503, `still unknown`)
+				pending := b.startRequest(resolution, "")
+				exchange.SetStopped(false)
+				pending.expectReply(200, `"state":"applied"`)
+			})
+		})
+	}
+}

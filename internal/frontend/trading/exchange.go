@@ -21,6 +21,7 @@ type Exchange interface {
 	GetProgress(ctx context.Context) (*kiwarav1.Progress, error)
 	FindBatch(ctx context.Context, instant time.Time) (uint64, error)
 	Resolve(ctx context.Context, handle client.Handle) (*client.Resolution, error)
+	WaitForEarlierEnvelopes(ctx context.Context) error
 
 	GetTrader(ctx context.Context, trader client.TraderID) (*kiwarav1.Trader, error)
 	GetBalances(ctx context.Context, trader client.TraderID, accounts ...client.AccountID) (*kiwarav1.Balances, error)

@@ -100,6 +100,13 @@ func (s *Service) resolveKey(ctx context.Context, keyed *keyedSuffix, own Resolu
 		return own, nil
 	}
 	batch, err := s.searchGateways(ctx, keyed, own.Batch)
+	if err == nil && batch == 0 && !isRepetition {
+		// Another request with the key may be pending, also at another bridge.
+		if err := s.Client.WaitForEarlierEnvelopes(ctx); err != nil {
+			return Resolution{}, err
+		}
+		batch, err = s.searchGateways(ctx, keyed, own.Batch)
+	}
 	switch {
 	case err != nil:
 		return Resolution{}, err

@@ -29,6 +29,9 @@ const (
 	// Each process serves for one to two restProcessDuration before it is killed.
 	restProcessDuration = 2 * time.Second
 	restRetryInterval   = 20 * time.Millisecond
+	// A bridge denies a keyed request's effect only after a wait that outlasts its process. So after
+	// restKeyedResolutionTimeout, which exceeds an envelope's expiry, the client repeats the request with its key.
+	restKeyedResolutionTimeout = 10 * time.Second
 	// restPlainIDCount is small, so that replaces, cancels and duplicates find open orders.
 	restPlainIDCount = 8
 	// restStatusUnsent is the status of a request whose connection did not open.
@@ -163,7 +166,11 @@ func (c *restClient) attemptRequest(ctx context.Context, server int, request res
 	attempt.status, attempt.reply = c.sendRequest(ctx, server, request)
 	// Any server can resolve a handle.
 	resolution := restRequest{method: http.MethodGet, path: "/v1/resolutions/" + attempt.reply.Handle}
+	startTime := time.Now()
 	for attempt.reply.Handle != "" && attempt.resolution.State == "" && waitForDuration(ctx, restRetryInterval) {
+		if attempt.isKeyed && time.Since(startTime) > restKeyedResolutionTimeout {
+			break
+		}
 		server = (server + 1) % len(c.servers)
 		_, attempt.resolution = c.sendRequest(ctx, server, resolution)
 	}
