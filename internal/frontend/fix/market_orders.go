@@ -121,13 +121,13 @@ func (t *translator) priceOrder(scope orderScope) (parsed client.Order, err erro
 }
 
 // comparePricedTerms is compareTerms for a message for which needsMarket holds. The market may have changed since the
-// request of chain, so only the fields of the message count. No amount is stored, and no record shows a market order.
+// request of chain, so only the fields of the message, which may be invalid, count. No amount is stored, and no record shows a market order.
 func (t *translator) comparePricedTerms(chain *order) termsComparison {
 	scope, err := t.parseScope()
 	switch {
 	case chain == nil || chain.LacksTerms:
 		return termsUnknown
-	case err != nil || !scope.matchesOrder(chain):
+	case err != nil || scope.instrument == nil || !scope.matchesOrder(chain):
 		return termsDifferent
 	case !chain.IsMarket || !isMarketOrder(t.message) || t.getField(tag.CashOrderQty) != "":
 		return termsUnknown

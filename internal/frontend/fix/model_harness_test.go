@@ -147,7 +147,11 @@ func (p *process) stop() {
 
 // send handles a message as a round of the FIX session does.
 func (p *process) send(text string) quickfix.MessageRejectError {
-	rejection, err := p.application.HandleRequest(parseRequest(text), time.Now())
+	return p.sendMessage(parseRequest(text))
+}
+
+func (p *process) sendMessage(message fixsession.Message) quickfix.MessageRejectError {
+	rejection, err := p.application.HandleRequest(message, time.Now())
 	require.NoError(p.t, err)
 	require.NoError(p.t, p.application.PrepareFlush()())
 	return rejection
