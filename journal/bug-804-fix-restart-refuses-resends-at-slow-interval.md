@@ -25,4 +25,4 @@ After them the order is stale or within 20 s of that, and a stale order is refus
 
 A start now [fences the earlier envelopes](fix-exchange-sessions.md) instead of waiting for their expiry, so it knows every earlier request after about two batches. No resend waits, and the session's deferral is deleted.
 
-**Test.** `TestResendAfterAnOrdinaryRestartExecutesAtASlowInterval`, at an interval of 5 s.
+**Test.** `TestResendFromAfterARestartExecutesAtASlowInterval`, at an interval of 5 s. Since [bug 1020](bug-1020-restore-executes-a-rejected-order.md#fixed-after-060), a resend from before the restart is refused.

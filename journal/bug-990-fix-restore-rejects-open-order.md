@@ -19,4 +19,5 @@
 
 Since the fix of bug 1020, "Not covered" applies only to a lacking request that never reached a batch. That entry names the expected failure.
 
-What remains is a stated limit, by the [argument of bug 1020](bug-1020-restore-executes-a-rejected-order.md#a-stated-limit).
+Release 0.6.0 stated the rest as a limit. [The later fix of bug 1020](bug-1020-restore-executes-a-rejected-order.md#fixed-after-060) treats every start as possibly from an old copy.
+A resend from before the horizon then gets a closed order's status only if it is dated up to that order's arrival, and otherwise BusinessMessageReject. `TestOldCopyRefusesTheResendOfARequestWithoutARecord` shows both.

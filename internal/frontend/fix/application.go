@@ -17,6 +17,7 @@ type application struct {
 	*bridge
 	// stagedBundles are the requests that the next Flush submits.
 	stagedBundles []bundle
+	hasLogon      bool
 }
 
 // PeekReports returns a builder that needs no lock, because a queued report never changes.
@@ -52,7 +53,7 @@ func (a *application) HandleRequest(message fixsession.Message, arrivalTime time
 func (a *application) HandleInvalidMessage(message fixsession.Message) error {
 	return a.journal.stageEntry(func(s *state) *entry {
 		t := translator{state: s, catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, entry: entry{TimeMS: time.Now().UnixMilli()}}
-		t.supersedeClOrdIDs()
+		t.recordInvalidMessage()
 		if t.entry.Receipts == nil {
 			return nil
 		}

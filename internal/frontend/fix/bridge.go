@@ -244,6 +244,7 @@ func (a *application) acceptConnections(ctx context.Context, endpoint *listener.
 	fixsession.Serve(ctx, socket, fixsession.Config{
 		SenderCompID: a.SenderCompID, TargetCompID: a.TargetCompID, Password: a.Password, Logger: a.Logger,
 		Application: a, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: a.outboxChanged,
+		OnLogon: a.handleLogon,
 	})
 	return nil
 }

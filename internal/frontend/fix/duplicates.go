@@ -43,7 +43,7 @@ var (
 // reset, so that a resent request is recognized while a new request may reuse the ClOrdID.
 type receipt struct {
 	TimeMS int64
-	// OrderID is 0 for a mass cancel or a mass quote.
+	// OrderID is 0 for a mass cancel, a mass quote or a rejection.
 	OrderID uint64 `json:",omitempty"`
 	// Terms is hashTerms of a NewOrderSingle, or cancelOrReplaceTerms. It is 0 in a journal of 0.4.0 or earlier.
 	Terms uint64 `json:",omitempty"`
@@ -232,10 +232,14 @@ func (t *translator) linkReceipt(clOrdID string, current *order) {
 	default:
 		linked = receipt{TimeMS: t.entry.TimeMS, OrderID: current.OrderID, Terms: cancelOrReplaceTerms, SentMS: t.getFirstSentMS()}
 	}
+	t.addReceipt(clOrdID, linked)
+}
+
+func (t *translator) addReceipt(key string, r receipt) {
 	if t.entry.Receipts == nil {
 		t.entry.Receipts = map[string]receipt{}
 	}
-	t.entry.Receipts[clOrdID] = linked
+	t.entry.Receipts[key] = r
 }
 
 // collectReceipts adds those since the last sequence reset to Receipts, or prunes them.
@@ -313,7 +317,7 @@ func (t *translator) checkResend(receiptKey string) error {
 	case isReceived && t.isResendOf(earlier):
 		return t.describeDuplicate(earlier)
 	case t.state.PrunedUntilMS != 0 && originalMS <= t.state.PrunedUntilMS:
-		return t.rejectPossibleDuplicate(fmt.Sprintf("the bridge stores no request from before %s, and neither OrigSendingTime (122) nor TransactTime (60) is later",
+		return t.rejectPossibleDuplicate(fmt.Sprintf("the bridge may lack requests from before %s, and neither OrigSendingTime (122) nor TransactTime (60) is later",
 			formatTime(t.state.PrunedUntilMS)))
 	case originalMS != 0 && t.entry.TimeMS-originalMS > maxResendAge.Milliseconds():
 		return fmt.Errorf("the resent request is stale: OrigSendingTime (122) or TransactTime (60) is %s, expected at most %s ago",
@@ -322,7 +326,7 @@ func (t *translator) checkResend(receiptKey string) error {
 		return t.rejectPossibleDuplicate(fmt.Sprintf("the bridge may lack requests from before %s, and with PossResend (97) its times may be later than the original's",
 			formatTime(t.state.PrunedUntilMS)))
 	}
-	return nil
+	return t.checkRejectedResend()
 }
 
 // describeDuplicate returns the rejection of a resent request that has the ClOrdID of earlier.
@@ -352,14 +356,18 @@ func (t *translator) checkLackingRequest(earlier receipt) error {
 	if chain := t.state.getChain(earlier.OrderID); chain != nil && chain.isActive() && chain.wasOpened() && chain.AdoptedDepth == 0 && chain.ClOrdID == t.getField(tag.ClOrdID) {
 		return nil
 	}
-	return t.rejectPossibleDuplicate("the bridge started from an old copy of its directory, so it lacks the requests from before " +
-		formatTime(t.state.MayLackOrdersBeforeMS) + " that reached no batch")
+	return t.rejectPossibleDuplicate("the bridge may have started from an old copy of its directory, and then lacks the requests from before " +
+		formatTime(max(t.state.MayLackOrdersBeforeMS, t.state.PrunedUntilMS)) + " that reached no batch")
 }
 
 // mayLackRequestAfter reports whether the resend may repeat a request that replaced the receipt earlier after the directory was copied.
 func (t *translator) mayLackRequestAfter(earlier receipt) bool {
-	startMS := t.state.MayLackOrdersBeforeMS
-	return startMS != 0 && earlier.TimeMS <= startMS && (t.message.HasFlag(tag.PossResend) || t.getOriginalTimeMS() <= startMS)
+	horizonMS, originalMS := t.state.MayLackOrdersBeforeMS, t.getOriginalTimeMS()
+	// Any start may be from an old copy. Without a sign of that, a resend that is dated up to the arrival of earlier is its copy.
+	if originalMS == 0 || originalMS > earlier.TimeMS {
+		horizonMS = max(horizonMS, t.state.PrunedUntilMS)
+	}
+	return horizonMS != 0 && earlier.TimeMS <= horizonMS && (t.message.HasFlag(tag.PossResend) || originalMS <= horizonMS)
 }
 
 func (t *translator) rejectPossibleDuplicate(cause string) error {

@@ -69,8 +69,8 @@ func TestResendIsDatedOnTheBridgesClock(t *testing.T) {
 	h.resetSessionAt(testTime.Add(time.Second))
 	require.Empty(t, h.receiveMessage(newOrderA+"97=Y 52=20300102-12:01:01 60=20300102-12:00:59"))
 	require.True(t, h.rejection.IsBusinessReject())
-	require.Empty(t, h.receiveMessage(newOrderA+"43=Y 52=20300102-12:01:01 122=20300102-12:00:59"))
-	require.Len(t, h.receiveMessage(newOrderA+"43=Y 52=20300102-12:01:01 122=20300102-12:01:01"), 1)
+	require.Empty(t, h.receiveMessage(newOrderA+"11=B 43=Y 52=20300102-12:01:01 122=20300102-12:00:59"))
+	require.Len(t, h.receiveMessage(newOrderA+"11=C 43=Y 52=20300102-12:01:01 122=20300102-12:01:01"), 1)
 }
 
 func TestPossResendIsRefusedWhileReceiptsAreIncomplete(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/frontend/fixsession"
 )
 
@@ -31,23 +30,6 @@ func TestPrunedCancelNeedsAnOrderIDOnceARejectedResendHasReusedItsTarget(t *test
 	cancel := "35=F 11=F 41=E 43=Y 122=" + fixsession.FormatTime(cancelTime)
 	require.Empty(t, h.receiveMessage(cancel+" 37=77"))
 	require.Len(t, h.receiveMessage(cancel), 1)
-}
-
-// The copy is from the last process, whose later requests reached no batch. Nothing tells it from the original.
-func TestResendExecutesIfAnOldCopyLacksOnlyRequestsWithoutARecord(t *testing.T) {
-	h, start := newHarness(t), testTime.Add(10*time.Second)
-	h.resetSessionAt(testTime)
-	h.receiveMessage(newOrderA)
-	h.settleRecords(newOpening(1), newFill(1, 10, 0))
-	h.takeReports()
-	h.resetSessionAt(testTime)
-	h.commit(&entry{StartedSessionID: testSessionID, TimeMS: start.UnixMilli(), BarrierID: 100, SentGeneration: 2})
-	h.commit(&entry{OpenedSession: &client.Session{ID: testSessionID, Generation: 2, RequestCount: 1}, BarrierID: 200})
-	h.timeMS = start.Add(time.Second).UnixMilli()
-	flags := "43=Y 122=" + fixsession.FormatTime(start.Add(-time.Second))
-	require.Len(t, h.receiveMessage(newOrderA+"11=B "+flags), 1)
-	require.Empty(t, h.receiveMessage(newOrderA+flags))
-	h.expectReports("11=A 37=1 39=2 103=6")
 }
 
 func TestOnlyASequenceResetDropsAConfirmedMessage(t *testing.T) {

@@ -106,6 +106,7 @@ func (m *model) startProcess(disk *memoryfs.Disk) *process {
 	}
 	serve := func(ctx context.Context, a *application) error {
 		p.application = a
+		_ = a.handleLogon() // The journal reports its own failure.
 		close(p.listening)
 		<-ctx.Done()
 		a.HandleDisconnect()

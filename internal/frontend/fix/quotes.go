@@ -28,7 +28,7 @@ func (t *translator) addMassQuote() error {
 		t.entry.Requests = nil
 		return err
 	}
-	t.entry.Receipts = map[string]receipt{massQuoteKeyPrefix + t.getField(tag.QuoteID): {TimeMS: t.entry.TimeMS}}
+	t.addReceipt(t.getReceiptKey(), receipt{TimeMS: t.entry.TimeMS})
 	if level := t.getField(tag.QuoteResponseLevel); level == "" || level == string(enum.QuoteResponseLevel_ACKNOWLEDGE_EACH_QUOTE_MESSAGE) {
 		t.entry.Reports = append(t.entry.Reports, t.buildQuoteAcknowledgment(enum.QuoteStatus_ACCEPTED))
 	}

@@ -69,16 +69,17 @@ func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
 	}
 	if rejection := schemas[messageType].checkSyntax(t.message); rejection != nil {
 		if messageType != enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST || slices.Contains(schemas[messageType].required, *rejection.RefTagID()) {
-			t.supersedeClOrdIDs()
+			t.recordInvalidMessage()
 			return rejection
 		}
 		// An OrderCancelReject repeats only the required fields, and links the ClOrdID to its chain.
 		t.entry.Reports = append(t.entry.Reports, t.rejectCancelOrReplace(true, fmt.Errorf("tag %d: %w", *rejection.RefTagID(), rejection)))
+		t.recordRejection()
 		return nil
 	}
 	err := t.addRequests(messageType)
 	if rejection, isRejection := errors.AsType[quickfix.MessageRejectError](err); isRejection {
-		t.supersedeClOrdIDs()
+		t.recordInvalidMessage()
 		return rejection
 	}
 	if err != nil && slices.Contains(queryTypes, messageType) {
@@ -86,6 +87,7 @@ func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
 	}
 	if err != nil {
 		t.entry.Reports = append(t.entry.Reports, t.rejectRequest(messageType, err))
+		t.recordRejection()
 	}
 	return nil
 }
@@ -113,21 +115,17 @@ func (t *translator) addRequests(messageType enum.MsgType) error {
 }
 
 func (t *translator) checkUniqueness(messageType enum.MsgType) error {
-	clOrdID := t.getField(tag.ClOrdID)
+	key := t.getReceiptKey()
 	switch {
 	case slices.Contains(idempotentTypes, messageType):
 		return t.checkResentCancel()
 	case t.isResent() && t.state.Session.isStarting():
 		return t.rejectPossibleDuplicate(errStarting.Error())
-	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
-		return t.checkResend(massCancelKeyPrefix + clOrdID)
-	case messageType == enum.MsgType_MASS_QUOTE:
-		return t.checkResend(massQuoteKeyPrefix + t.getField(tag.QuoteID))
-	case t.state.isClOrdIDUsed(clOrdID):
-		// An old copy of the directory may also lack the sequence reset that freed clOrdID.
-		return cmp.Or(t.checkLackingRequest(t.state.findLatestReceipt(clOrdID)), errDuplicateClOrdID)
+	case t.state.isClOrdIDUsed(key):
+		// An old copy of the directory may also lack the sequence reset that freed the ClOrdID.
+		return cmp.Or(t.checkLackingRequest(t.state.findLatestReceipt(key)), errDuplicateClOrdID)
 	}
-	return t.checkResend(clOrdID)
+	return t.checkResend(key)
 }
 
 func (t *translator) addRequest(clOrdID string, r *request) {
@@ -245,7 +243,7 @@ func (t *translator) addMassCancel() error {
 		return err
 	}
 	t.addCancels(t.state.listActiveOrders(scope)...)
-	t.entry.Receipts = map[string]receipt{massCancelKeyPrefix + t.getField(tag.ClOrdID): {TimeMS: t.entry.TimeMS}}
+	t.addReceipt(t.getReceiptKey(), receipt{TimeMS: t.entry.TimeMS})
 	t.entry.Reports = append(t.entry.Reports, t.buildMassCancelReport(fields{
 		tag.MassCancelResponse: t.getField(tag.MassCancelRequestType), tag.TotalAffectedOrders: fmt.Sprint(len(t.entry.Requests)),
 		tag.Text: t.state.describeMissingOrders(),

@@ -136,7 +136,8 @@ func TestResentRequestsAreRecognizedAfterASequenceReset(t *testing.T) {
 		h.expectReports("11=A 37=1 39=2 14=10 103=6", "35=9 11=B 39=2 102=6", "531=0")
 	}
 	require.Len(t, h.receiveMessage(newOrderA+"11=B"), 1, "a request that is not resent may reuse a ClOrdID")
-	require.Len(t, h.receiveMessage(massCancel+"43=Y 122=20300109-12:00:00"), 1, "so may one that was first sent later")
+	h.timeMS += time.Hour.Milliseconds()
+	require.Len(t, h.receiveMessage(massCancel+"43=Y 122=20300109-13:00:00"), 1, "so may one that was first sent later")
 
 	h.resetSessionAt(testTime.Add(receiptRetention + time.Second))
 	require.Len(t, h.journal.state.Orders, 1)
@@ -165,8 +166,8 @@ func TestStaleResentOrderIsRejected(t *testing.T) {
 		require.Empty(t, h.receiveMessage(newOrderA+header))
 		h.expectReports("11=A 150=8 39=8")
 	}
-	require.Len(t, h.receiveMessage(newOrderA+"43=Y 122=20300102-11:58:00"), 1)
-	require.Len(t, h.receiveMessage("35=F 11=B 41=A 43=Y 122=20300101-10:00:00"), 1)
+	require.Len(t, h.receiveMessage(newOrderA+"11=C 43=Y 122=20300102-11:58:00"), 1)
+	require.Len(t, h.receiveMessage("35=F 11=B 41=C 43=Y 122=20300101-10:00:00"), 1)
 }
 
 func TestFillWithoutAFiniteDecimalPrice(t *testing.T) {

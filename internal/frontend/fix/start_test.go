@@ -153,15 +153,17 @@ func TestWrongOrderIDDoesNotOverrideAKnownClOrdID(t *testing.T) {
 	})
 }
 
-func TestResendAfterAnOrdinaryRestartExecutesAtASlowInterval(t *testing.T) {
+func TestResendFromAfterARestartExecutesAtASlowInterval(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS = 5000
 	runModel(t, genesis, 0, func(t *testing.T, m *model) {
 		disk := m.startListening(memoryfs.New()).kill()
 		m.placeOtherOrder(1)
-		sentTime := time.Now()
+		earlierTime := time.Now()
 		time.Sleep(time.Second)
 		p := m.startListening(disk)
+		sentTime := time.Now()
+		require.ErrorContains(t, p.send(markResent(modelOrder+"B", earlierTime)), "may be a duplicate")
 		require.Nil(t, p.send(markResent(modelOrder+"A", sentTime)))
 		time.Sleep(genesis.Parameters.BatchInterval())
 		p.expectReports(markResent(modelOrder+"A", sentTime), "11=A 150=0", "11=A 150=8 39=0 103=6")

@@ -82,6 +82,11 @@ type Config struct {
 	// ReportQueued signals that PeekReports may have a new result.
 	ReportQueued <-chan struct{}
 	Logger       *slog.Logger
+
+	// The following functions are optional.
+
+	// OnLogon precedes the requests that follow a valid logon. It is called like a method of Application.
+	OnLogon func() error
 }
 
 type acceptor struct {

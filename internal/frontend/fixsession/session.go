@@ -82,6 +82,9 @@ func (s *session) handleLogon(m Message) {
 	if m.HasFlag(tag.ResetSeqNumFlag) {
 		s.recordError(s.Application.ResetSequences())
 	}
+	if s.OnLogon != nil {
+		s.recordError(s.OnLogon())
+	}
 	s.heartbeatInterval = time.Duration(m.getNumber(tag.HeartBtInt)) * time.Second
 	s.testRequests, s.queued, s.resendEnd, s.deferredLogoutSequence = map[string]int{}, map[int]receivedMessage{}, 0, 0
 	s.maxMessageBytes = max(0, m.getNumber(tag.MaxMessageSize))
