@@ -5,5 +5,11 @@
 - **Cause.** Each cancel had its own `session_request`, which more than doubled its slots. The SDK refuses what has waited 5 s for the quota.
 - **Fix.** Up to 31 cancels share one, through the code that groups a MassQuote. All 64,000 then closed in 3.1 s. Each figure is one run on an overloaded machine.
 - **Rejected.** Groups of 1,023 save only 3% more, and get `over_quota` from a quota below 1,024 slots. Cancels without a guard would let a fenced process close its successor's quotes.
-- **Limit.** A mass cancel still closes at most what the quota admits in 5 s, and answers the rest with OrderCancelReject. A full group needs a quota of at least 32 slots.
+- **Limit of 0.6.0.** A mass cancel closed at most what the quota admits in 5 s, and a full group needed a quota of 32 slots.
 - **Test.** `TestMassCancelSharesItsSessionRequests` fails with groups of one.
+
+## After 0.6.0
+
+With `HoldsDuringOverload`, cancels now wait for up to a minute, as long as an envelope has left within 5 s. The bound keeps a flood of cancels from delaying a later one without limit. Orders behind them are still refused after 5 s.
+[Bug 3109](bug-3109-cancels-exceed-a-throttled-quota.md) divides the groups. The cancels of a disconnect are not repeated while earlier ones are being applied, since the repetitions would now queue up too.
+`TestHeldCancelsWaitWhileTheQuotaAdmitsEarlierOnes` and its twin in `quota-queue.test.ts` show the wait.

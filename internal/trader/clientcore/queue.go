@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -20,13 +21,16 @@ const (
 	retriesPerBatch = 8
 	// maxFlushDelay bounds the wait for a flush, so that a long batch interval does not use up deliveryTimeout.
 	maxFlushDelay = 2 * time.Second
+	// maxCancelDelay bounds the wait of held cancels behind each other.
+	maxCancelDelay = time.Minute
 )
 
 // queue is the only component that holds operations. Each trader's operations wait in order, in unsealed envelopes.
 //
 // A flush seals every trader's envelopes up to the first that has an obstacle: no recent cut, no subkeys, an
 // earlier envelope's retry, no credit or no quota. The flushSchedule decides when to flush, and when a small envelope may leave.
-// Each joinGroup is refused deliveryTimeout after its last operation, and its orders sooner if they lack credit.
+// Each joinGroup is refused deliveryTimeout after its last operation, and its orders sooner if they lack credit, or
+// lack quota and delay a cancel. Held cancels may wait longer for quota.
 type queue struct {
 	clock    *clock
 	view     *chainView
@@ -207,12 +211,15 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 		if envelope.isWaiting() && q.credit.checkEnvelope(envelope) != nil {
 			q.handleLackOfCredit(trader.queued[index:], now)
 		}
+		if envelope.isWaiting() && !q.quotas.hasRoom(&trader.quota, q.quotas.estimateEnvelope(envelope)) {
+			q.handleLackOfQuota(trader.queued[index:], now)
+		}
 		if envelope.isWaiting() {
 			obstacle := q.findObstacle(envelope, now)
 			q.refuseOverdueGroups(envelope, obstacle, now)
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
-			} else if envelope.groups.oldest.isOverdue(now) || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
+			} else if q.isOverdue(envelope, now) || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, trader.explainDelay(obstacle))
 			} else if obstacle != nil {
 				trader.lastObstacle, q.hasObstacle = obstacle, true
@@ -236,10 +243,22 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 
 func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	q.seal(envelope, now)
+	if errors.Is(envelope.sender.lastObstacle, errNoQuota) {
+		envelope.sender.quota.advancedAt = now
+	}
 	envelope.sender.lastOperationCount = len(envelope.Tags)
 	envelope.sender.order.lastSealed = envelope
 	q.credit.chargeEnvelope(envelope)
 	envelope.reserveQuota()
+}
+
+// isOverdue spares the cancels of a queue that holds while the quota admits earlier envelopes, so that a mass cancel completes.
+func (q *queue) isOverdue(envelope *Envelope, now time.Time) bool {
+	group := &envelope.groups.oldest
+	if q.holdsDuringOverload && envelope.CancelOnly && now.Sub(envelope.sender.quota.advancedAt) < deliveryTimeout {
+		return now.Sub(group.joinedAt) >= maxCancelDelay
+	}
+	return group.isOverdue(now)
 }
 
 // findObstacle returns the reason why envelope cannot be sealed now.
@@ -280,6 +299,32 @@ func (q *queue) handleLackOfCredit(envelopes []*Envelope, now time.Time) {
 		if envelope.isWaiting() && !envelope.CancelOnly {
 			envelope.sender.credit.isShedding = true
 			q.refuseExceptCancels(envelope, q.credit.getRefusal())
+		}
+	}
+}
+
+// handleLackOfQuota takes one trader's envelopes, of which the first lacks quota. Of the orders before a cancel, it keeps
+// only those that fit one batch together with the cancels. It also refuses the orders that are overdue behind cancels.
+func (q *queue) handleLackOfQuota(envelopes []*Envelope, now time.Time) {
+	freeSlots, lastCancelIndex := q.quotas.getQuota(&envelopes[0].sender.quota), -1
+	for index, envelope := range envelopes {
+		if !envelope.hasCancelSubmission() {
+			continue
+		}
+		lastCancelIndex = index
+		if envelope.CancelOnly {
+			freeSlots -= q.quotas.estimateEnvelope(envelope)
+		}
+	}
+	for index, envelope := range envelopes {
+		if lastCancelIndex < 0 || !envelope.isWaiting() || envelope.CancelOnly {
+			continue
+		}
+		freeSlots -= q.quotas.estimateEnvelope(envelope)
+		if index <= lastCancelIndex && freeSlots < 0 {
+			q.refuseExceptCancels(envelope, errDelaysCancel)
+		} else if envelope.groups.getNewest().isOverdue(now) {
+			q.refuseExceptCancels(envelope, errNoQuota)
 		}
 	}
 }

@@ -1,13 +1,18 @@
 package clientcore
 
 import (
+	"time"
+
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const longSlotWeight = protocol.MaxBodyBytesPerSlot / protocol.ShortSlotBytes
 
-var errNoQuota = newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "the trader's earlier operations used its quota_slots for %s", deliveryTimeout)
+var (
+	errNoQuota      = newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "the trader's earlier operations used its quota_slots for %s", deliveryTimeout)
+	errDelaysCancel = newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "the trader's earlier operations used its quota_slots, and a later cancel may not wait")
+)
 
 // quotaWindow counts the slots of a trader's envelopes that a future cut can admit. While they are within
 // its quota for one batch, no cut can find more, so a large submission is spread over batches without over_quota.
@@ -21,6 +26,9 @@ type quotaWindow struct {
 	nextReadBatch uint64
 	// wasExceeded is set from a verdict of over_quota until the next reading. The quota is unknown meanwhile.
 	wasExceeded bool
+	estimate    quotaEstimate
+	// advancedAt is when an envelope last left a queue that waited for the quota.
+	advancedAt time.Time
 }
 
 // quotaLimiter applies the traders' quotas. It learns them at authentication, and reads those that limit a trader again.
@@ -33,7 +41,10 @@ type quotaLimiter struct {
 	isReading bool
 }
 
-func (l *quotaLimiter) getQuota(window *quotaWindow) int { return l.resolveQuota(window.ownSlots) }
+// getQuota returns the slots that the trader's envelopes may use now.
+func (l *quotaLimiter) getQuota(window *quotaWindow) int {
+	return window.estimate.limitQuota(l.resolveQuota(window.ownSlots), l.view.cutBatch)
+}
 
 // resolveQuota replaces an ownSlots of 0 by the default. Verdicts use that of max_unsettled_batches ago.
 func (l *quotaLimiter) resolveQuota(ownSlots int) int {
@@ -55,6 +66,10 @@ func (l *quotaLimiter) estimateSlots(operationCount int, hasLongKind bool) int {
 	return slots
 }
 
+func (l *quotaLimiter) estimateEnvelope(envelope *Envelope) int {
+	return l.estimateSlots(len(envelope.Tags), envelope.hasLongKind)
+}
+
 // hasRoom is true for an empty window, so that a submission beyond the quota gets its verdict.
 func (l *quotaLimiter) hasRoom(window *quotaWindow, slots int) bool {
 	isWithinQuota := !window.wasExceeded && window.usedSlots+slots <= l.getQuota(window)
@@ -65,7 +80,7 @@ func (l *quotaLimiter) hasRoom(window *quotaWindow, slots int) bool {
 // checkEnvelope returns an error if the unsealed envelope must wait for acknowledgments.
 func (l *quotaLimiter) checkEnvelope(envelope *Envelope) error {
 	window := &envelope.sender.quota
-	hasRoom := l.hasRoom(window, l.estimateSlots(len(envelope.Tags), envelope.hasLongKind))
+	hasRoom := l.hasRoom(window, l.estimateEnvelope(envelope))
 	if !l.isReading && (window.wasExceeded || !hasRoom) && l.view.cutBatch >= window.nextReadBatch {
 		l.readQuota(envelope.sender)
 	}
@@ -86,7 +101,7 @@ func (l *quotaLimiter) tryReserve(envelope *Envelope) bool {
 
 // applyAnnouncement takes a trader's own quota from Authenticated.
 func (l *quotaLimiter) applyAnnouncement(window *quotaWindow, ownSlots int) {
-	if window.ownSlots == 0 && window.lastReadSlots == 0 || ownSlots < l.getQuota(window) {
+	if window.ownSlots == 0 && window.lastReadSlots == 0 || ownSlots < l.resolveQuota(window.ownSlots) {
 		window.ownSlots = ownSlots
 	}
 }
@@ -97,7 +112,7 @@ func (l *quotaLimiter) observeLimit(id protocol.TraderID, limit protocol.Limit, 
 	if trader == nil || limit.Kind != protocol.LimitQuotaSlots || batch+l.view.network.Parameters.MaxUnsettledBatches < l.view.cutBatch {
 		return
 	}
-	if window := &trader.quota; l.resolveQuota(int(limit.Value)) < l.getQuota(window) {
+	if window := &trader.quota; l.resolveQuota(int(limit.Value)) < l.resolveQuota(window.ownSlots) {
 		window.ownSlots, window.lastReadSlots = int(limit.Value), l.resolveQuota(int(limit.Value))
 	}
 }
@@ -125,7 +140,10 @@ func (l *quotaLimiter) applyLimits(window *quotaWindow, limits []*kiwarav1.Limit
 		}
 	}
 	slots := l.resolveQuota(ownSlots)
-	if slots <= max(l.getQuota(window), window.lastReadSlots) {
+	if slots < l.resolveQuota(window.ownSlots) { // That explains the verdicts.
+		window.estimate.slots = 0
+	}
+	if slots <= max(l.resolveQuota(window.ownSlots), window.lastReadSlots) {
 		window.ownSlots = ownSlots
 	}
 	window.lastReadSlots, window.wasExceeded = slots, false
@@ -141,6 +159,15 @@ func (e *Envelope) releaseQuota() {
 	window := &e.sender.quota
 	if e.Status == StatusOverQuota {
 		window.wasExceeded, window.lastReadSlots, window.nextReadBatch = true, 0, 0
+	}
+	switch slots := e.charges.quotaSlots; {
+	case slots == 0:
+	case e.Status == StatusOverQuota:
+		window.estimate.observeRejection(slots, e.Batch)
+	case e.Verdict.Code == protocol.VerdictAdmitted:
+		window.estimate.observeAdmission(slots, e.Verdict.Batch)
+	case e.Status == StatusApplied:
+		window.estimate.observeAdmission(slots, e.Batch)
 	}
 	e.charges.setQuotaSlots(window, 0)
 	e.charges.setReserveUnits(&e.sender.credit, 0)

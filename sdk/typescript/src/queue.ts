@@ -4,7 +4,7 @@ import { LONG_SLOT_WEIGHT } from "./envelope.js";
 import { createReadOnlyKeyError, createUnavailableError } from "./errors.js";
 import { FlushSchedule } from "./flush-schedule.js";
 import { isCancel, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
-import { QuotaWindow } from "./quota.js";
+import { createQuotaError, QuotaWindow } from "./quota.js";
 import type { Session } from "./session.js";
 import type { SubkeyFetcher } from "./subkey-fetcher.js";
 import type { SubmissionOrder } from "./submission-order.js";
@@ -14,6 +14,8 @@ import { readElapsedMs } from "./timers.js";
 const DELIVERY_TIMEOUT_MS = 5000;
 /** Bounds the wait for a flush, so that a long batch interval does not use up DELIVERY_TIMEOUT_MS. */
 const MAX_FLUSH_DELAY_MS = 2000;
+/** Bounds the wait of held cancels behind each other. */
+const MAX_CANCEL_DELAY_MS = 60_000;
 /** The age up to which a bundle that waits accepts operations. Each restarts its DELIVERY_TIMEOUT_MS. */
 const MAX_JOIN_AGE_MS = 250;
 /** How long a stale cut waits for a busy primary's reply before the standby is asked too. */
@@ -49,6 +51,10 @@ export class Queue {
   #cancelFlush?: () => void;
   /** Set while the queue keeps a second link for its probes. */
   #hasSecondLink = false;
+  /** Set from when a bundle lacks quota until the queue is empty. */
+  #isWaitingForQuota = false;
+  /** When a bundle last left such a queue. */
+  #advancedAtMs = -Infinity;
 
   /** `sealBundle` charges `credit` and `quota`. */
   constructor(
@@ -186,13 +192,14 @@ export class Queue {
         break;
       }
       this.#handleLackOfCredit(bundle);
+      this.#handleLackOfQuota();
       if (bundle !== this.bundles[0]) {
         continue;
       }
       const obstacle = this.#findObstacle(bundle);
       if (primary?.isKeyReadOnly) {
         bundle.fail({ status: "refused", cause: createReadOnlyKeyError() });
-      } else if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
+      } else if (this.#isOverdue(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
         bundle.fail({ status: "refused", cause: obstacle ?? previousObstacle ?? createDeliveryError() });
       } else if (obstacle) {
         this.#obstacle = obstacle;
@@ -201,10 +208,12 @@ export class Queue {
         this.#mergeOfflineBundles(bundle);
         this.sealBundle(bundle);
         hasSealed = true;
+        this.#advancedAtMs = this.#isWaitingForQuota ? readElapsedMs() : this.#advancedAtMs;
       }
       this.credit.queuedUnits -= computeUnits(bundle.operationCount);
       this.bundles.shift();
     }
+    this.#isWaitingForQuota &&= this.bundles.length > 0;
     this.schedule.observeFlush(hasSealed && bundleDelayMs === 0, bundlePeriodMs);
     if (this.bundles.length > 0) {
       this.#scheduleFlush(this.#obstacle ? this.credit.intervalMs / RETRIES_PER_BATCH : bundleDelayMs);
@@ -228,6 +237,15 @@ export class Queue {
       });
       failover.dialSecondLink();
     }
+  }
+
+  /** Spares the cancels of a queue that holds while the quota admits earlier bundles, so that a mass cancel completes. */
+  #isOverdue(bundle: Bundle): boolean {
+    const nowMs = readElapsedMs();
+    if (this.holdsDuringOverload && bundle.isCancelOnly && nowMs - this.#advancedAtMs < DELIVERY_TIMEOUT_MS) {
+      return nowMs - bundle.joinedAtMs >= MAX_CANCEL_DELAY_MS;
+    }
+    return isUndeliverable(bundle);
   }
 
   /** Returns the reason why `bundle` cannot be sealed now. */
@@ -269,6 +287,35 @@ export class Queue {
       }
       credit.isShedding = true;
       return this.#refuseExceptCancels(bundle, cause) ?? [];
+    });
+  }
+
+  /**
+   * If the first bundle lacks quota, keeps of the orders before a cancel only those that fit one batch together with the
+   * cancels. Also refuses the orders that are overdue behind cancels.
+   */
+  #handleLackOfQuota(): void {
+    const estimateBundle = (bundle: Bundle) => this.#estimateSlots(bundle.operationCount, bundle.hasLongKind);
+    if (!this.bundles[0] || this.quota.hasRoom(estimateBundle(this.bundles[0]))) {
+      return;
+    }
+    this.#isWaitingForQuota = true;
+    const lastCancelIndex = this.bundles.findLastIndex((bundle) => bundle.cancelParts.length > 0);
+    if (lastCancelIndex < 0) {
+      return;
+    }
+    const cancelSlots = this.bundles.reduce(
+      (sum, bundle) => sum + (bundle.isCancelOnly ? estimateBundle(bundle) : 0),
+      0,
+    );
+    let freeSlots = this.quota.slots - cancelSlots;
+    this.bundles = this.bundles.flatMap((bundle, index) => {
+      if (bundle.isCancelOnly) {
+        return bundle;
+      }
+      freeSlots -= estimateBundle(bundle);
+      const mayWait = (index > lastCancelIndex || freeSlots >= 0) && !isUndeliverable(bundle);
+      return mayWait ? bundle : (this.#refuseExceptCancels(bundle, createQuotaError()) ?? []);
     });
   }
 

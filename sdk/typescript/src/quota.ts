@@ -1,11 +1,19 @@
 import { GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import { type Limit, LimitKind } from "./generated/kiwara/v1/records_pb.js";
+import { QuotaEstimate } from "./quota-estimate.js";
 import { runQuery } from "./requests.js";
 import type { Session } from "./session.js";
 
 /** Gateways report a trader's quota from this rules version on. */
 const LIMITS_RULES_VERSION = 3;
+
+export function createQuotaError(): GatewayError {
+  return new GatewayError({
+    code: ErrorCode.OVERLOADED,
+    message: "the trader's earlier operations use its quota_slots",
+  });
+}
 
 /**
  * Counts the slots of a trader's envelopes that a future cut can admit. While they are within its quota for one batch,
@@ -13,6 +21,7 @@ const LIMITS_RULES_VERSION = 3;
  */
 export class QuotaWindow {
   usedSlots = 0;
+  readonly estimate = new QuotaEstimate();
   /** The trader's own quota, and 0 for the network's default. */
   #ownSlots = 0;
   /** The latest reading of the quota, and 0 before the first. */
@@ -29,7 +38,12 @@ export class QuotaWindow {
     private readonly onRead: () => void,
   ) {}
 
+  /** The slots that the trader's envelopes may use now. */
   get slots(): number {
+    return this.estimate.limitQuota(this.#reportedSlots, this.session.view.cutBatch);
+  }
+
+  get #reportedSlots(): number {
     return this.#ownSlots || this.session.view.defaultQuotaSlots;
   }
 
@@ -48,15 +62,12 @@ export class QuotaWindow {
     if (this.session.view.cutBatch >= this.#nextReadBatch) {
       void this.#readQuota();
     }
-    return new GatewayError({
-      code: ErrorCode.OVERLOADED,
-      message: "the trader's earlier operations use its quota_slots",
-    });
+    return createQuotaError();
   }
 
   /** Takes the trader's own quota from Authenticated. */
   applyAnnouncement(ownSlots: number): void {
-    if ((this.#ownSlots === 0 && this.#lastReadSlots === 0) || ownSlots < this.slots) {
+    if ((this.#ownSlots === 0 && this.#lastReadSlots === 0) || ownSlots < this.#reportedSlots) {
       this.#ownSlots = ownSlots;
     }
   }
@@ -66,7 +77,7 @@ export class QuotaWindow {
     const { view } = this.session;
     const slots = value || view.defaultQuotaSlots;
     const isRecent = batch + BigInt(view.parameters.max_unsettled_batches) >= view.cutBatch;
-    if (kind === LimitKind.QUOTA_SLOTS && isRecent && slots < this.slots) {
+    if (kind === LimitKind.QUOTA_SLOTS && isRecent && slots < this.#reportedSlots) {
       this.#ownSlots = value;
       this.#lastReadSlots = slots;
     }
@@ -92,7 +103,10 @@ export class QuotaWindow {
     if (reply) {
       const ownSlots = reply.limits.find(({ kind }) => kind === LimitKind.QUOTA_SLOTS)?.value ?? 0;
       const slots = ownSlots || view.defaultQuotaSlots;
-      if (slots <= Math.max(this.slots, this.#lastReadSlots)) {
+      if (slots < this.#reportedSlots) {
+        this.estimate.clear(); // That explains the verdicts.
+      }
+      if (slots <= Math.max(this.#reportedSlots, this.#lastReadSlots)) {
         this.#ownSlots = ownSlots;
       }
       this.#lastReadSlots = slots;
