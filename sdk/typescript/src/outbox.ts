@@ -448,6 +448,7 @@ export class Outbox implements Channel {
         ),
       );
       envelope.admittedBatch = BigInt(proof.batch);
+      this.#queue.quota.estimate.observeAdmission(envelope.quotaSlots, envelope.admittedBatch);
       this.#releaseQuota(envelope);
       envelope.waitStartMs = performance.now() + this.session.view.revealWindowMs;
       envelope.bundle.acknowledged.resolve(proof);
@@ -535,6 +536,7 @@ export class Outbox implements Channel {
     bundle.applied.resolve({ ...applied, location: envelope });
     if (envelope.admittedBatch === undefined) {
       this.#pending.delete(envelope.nonce);
+      this.#queue.quota.estimate.observeAdmission(envelope.quotaSlots, applied.batch);
       this.#releaseQuota(envelope);
       this.#unacknowledged.set(envelope, performance.now() + LATE_ACKNOWLEDGMENT_TIMEOUT_MS);
     } else {
@@ -551,6 +553,7 @@ export class Outbox implements Channel {
   #failEnvelope(envelope: PendingEnvelope, status: FailureStatus, batch?: bigint, cause?: Error): void {
     this.#forgetEnvelope(envelope);
     if (status === "over_quota") {
+      this.#queue.quota.estimate.observeRejection(countQuotaSlots(envelope), batch ?? this.session.view.cutBatch);
       this.#queue.quota.observeOverQuota();
     } else if (status === "unknown") {
       this.#order.observeAdmission(envelope);
