@@ -29,6 +29,8 @@ type envelope struct {
 	refusalTime time.Time
 	// isUnknown hides an expiry from the client. isShared lets Enqueue and Submit add operations.
 	isUnknown, isShared bool
+	// isOffline is set if the client has had no connection since it opened the envelope.
+	isOffline bool
 }
 
 func (e *envelope) isDecidedBy(batch uint64) bool {
@@ -67,6 +69,7 @@ func (c *Client) takeAdmitted(batch uint64) (admitted []*envelope) {
 	}
 	takenCount := 0
 	for index, sent := range c.inFlight {
+		sent.isOffline = false
 		if sent.dueBatch <= batch {
 			admitted, takenCount = append(admitted, sent), index+1
 		}
@@ -77,7 +80,7 @@ func (c *Client) takeAdmitted(batch uint64) (admitted []*envelope) {
 
 func (c *Client) openEnvelope(trader client.TraderID) *envelope {
 	e := c.exchange
-	opened := &envelope{dueBatch: e.getLastBatch() + 1, isUnknown: e.drawFault(e.faults.UnknownPercent)}
+	opened := &envelope{dueBatch: e.getLastBatch() + 1, isUnknown: e.drawFault(e.faults.UnknownPercent), isOffline: !c.isConnected()}
 	opened.Trader, opened.Nonce, opened.ExpiryBatch = trader, uint64(len(e.envelopes)), e.getLastBatch()+e.getExpiryBatches()
 	opened.Body, opened.SealedAt = protocol.AppendBody(nil), time.Now()
 	e.envelopes, c.pending = append(e.envelopes, opened), append(c.pending, opened)
