@@ -6,4 +6,4 @@
 - **Fix.** Every kind of rejection stores a receipt under a key of its own. It is checked last, once the resend is known to have had no effect, so the answer Rejected is true. It is pruned like any receipt, which raises the horizon.
 - **Rejected.** The suggested receipt under the ClOrdID itself would replace that of an earlier order with the same ClOrdID, whose resend must still be recognized.
 - **Cost.** Rejections count towards the 50,000 receipts that a reset keeps. If a new request reuses a rejected ID within 2 minutes and only its resend arrives, that is rejected too. No format changes. The rejections that a directory of 0.6.0 lacks precede the horizon of [bug 1020](bug-1020-restore-executes-a-rejected-order.md#fixed-after-060).
-- **Tests.** `TestRejectedRequestDoesNotExecuteWhenItIsResent` and `TestOrderRejectedAsADuplicateDoesNotExecuteOnceItsClOrdIDIsFree`. The model tests check that no rejected request has a record.
+- **Tests.** `TestRejectedRequestDoesNotExecuteWhenItIsResent` and `TestOrderRejectedAsADuplicateDoesNotExecuteOnceItsClOrdIDIsFree`. `TestModelOpensNoRejectedOrder` resends random requests under throttles, failing reads, resets and restores.

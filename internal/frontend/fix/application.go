@@ -1,13 +1,11 @@
 package fix
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
-	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/internal/frontend/fixsession"
 )
@@ -18,6 +16,8 @@ type application struct {
 	// stagedBundles are the requests that the next Flush submits.
 	stagedBundles []bundle
 	hasLogon      bool
+	// lookup is that of the next request, and unanswered the oldest that has outlasted its request. Both may be nil.
+	lookup, unanswered *lookup
 }
 
 // PeekReports returns a builder that needs no lock, because a queued report never changes.
@@ -30,9 +30,8 @@ func (a *application) PeekReports(maxCount int) (int, fixsession.ReportBuilder) 
 }
 
 func (a *application) HandleRequest(message fixsession.Message, arrivalTime time.Time) (rejection quickfix.MessageRejectError, err error) {
-	a.refreshCatalogIfNeeded(message)
-	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, arrivalMS: arrivalTime.UnixMilli()}
-	t.market = a.readMarketIfNeeded(message)
+	market := a.finishLookup() // It may have changed the catalog.
+	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, arrivalMS: arrivalTime.UnixMilli(), market: market}
 	if message.GetType() == enum.MsgType_MASS_QUOTE {
 		_, t.cutTimeMS = a.client.GetCertifiedCut()
 	}
@@ -42,7 +41,7 @@ func (a *application) HandleRequest(message fixsession.Message, arrivalTime time
 		rejection = t.translate()
 		if rejection == nil {
 			t.entry.NextTargetSequence = s.NextTargetSequence + 1
-			a.stagedBundles = append(a.stagedBundles, t.listBundles()...)
+			a.stagedBundles = append(a.stagedBundles, t.listBundles(arrivalTime)...)
 		}
 		return &t.entry
 	})
@@ -70,25 +69,6 @@ func (a *application) PrepareFlush() func() error {
 		}
 		a.submitBundles(bundles)
 		return nil
-	}
-}
-
-// refreshCatalogIfNeeded finds instruments that were listed since the bridge started, and keeps a SecurityList current.
-func (a *application) refreshCatalogIfNeeded(message fixsession.Message) {
-	isUnknownSymbol := func(field fixsession.Field) bool {
-		if field.Tag != tag.Symbol {
-			return false
-		}
-		_, err := a.catalog.Load().FindInstrument(field.Value)
-		return err != nil
-	}
-	if message.GetType() != enum.MsgType_SECURITY_LIST_REQUEST && !slices.ContainsFunc(message, isUnknownSymbol) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
-	defer cancel()
-	if err := a.refreshCatalog(ctx); err != nil {
-		a.Logger.Warn("cannot refresh the catalog", "error", err)
 	}
 }
 

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 
 	"kiwara.example/kiwara/client"
@@ -95,6 +96,8 @@ type bridge struct {
 	// unguardedIDs and unauthorizedIDs await the next settlement. Only the client's callbacks use them.
 	unguardedIDs, unauthorizedIDs []uint64
 	abandoned                     abandonedOrders
+	// deadlines is guarded by abandoned.mutex.
+	deadlines orderDeadlines
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
@@ -241,12 +244,17 @@ func (a *application) acceptConnections(ctx context.Context, endpoint *listener.
 		return err
 	}
 	a.Logger.Info("accepting FIX connections", "address", a.ListenAddress, "session", a.fixSessionID().String())
-	fixsession.Serve(ctx, socket, fixsession.Config{
+	fixsession.Serve(ctx, socket, a.buildSessionConfig())
+	return nil
+}
+
+func (a *application) buildSessionConfig() fixsession.Config {
+	return fixsession.Config{
 		SenderCompID: a.SenderCompID, TargetCompID: a.TargetCompID, Password: a.Password, Logger: a.Logger,
 		Application: a, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: a.outboxChanged,
-		OnLogon: a.handleLogon,
-	})
-	return nil
+		OnLogon: a.handleLogon, OnClosing: a.handleClosing, PrepareRequest: a.prepareRequest,
+		UrgentTypes: []enum.MsgType{enum.MsgType_ORDER_CANCEL_REQUEST, enum.MsgType_ORDER_MASS_CANCEL_REQUEST},
+	}
 }
 
 // finishRequests closes the abandoned orders, and then waits for what is still in flight.
@@ -272,10 +280,16 @@ func (b *bridge) isRunning() bool { return b.client.Err() == nil && !b.journal.h
 
 func (b *bridge) refreshCatalog(ctx context.Context) error {
 	catalog, err := b.client.GetCatalog(ctx)
-	if err == nil {
-		b.catalog.Store(catalog)
+	if err != nil {
+		return err
 	}
-	return err
+	// Reads may overlap, and no instrument may disappear.
+	for {
+		current := b.catalog.Load()
+		if current != nil && len(current.Instruments) > len(catalog.Instruments) || b.catalog.CompareAndSwap(current, catalog) {
+			return nil
+		}
+	}
 }
 
 func (b *bridge) handleSettlement(settlement *client.Settlement) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/tag"
@@ -87,7 +88,7 @@ func (s *chainSimulation) sendRequest(messageType string) {
 		require.LessOrEqual(s.t, len(t.entry.Requests), 1)
 		s.answerCounts[clOrdID] -= len(t.entry.Requests)
 	}
-	s.inFlight = append(s.inFlight, t.listBundles()...)
+	s.inFlight = append(s.inFlight, t.listBundles(time.Now())...)
 	s.applyEntry(&t.entry)
 }
 

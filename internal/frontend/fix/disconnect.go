@@ -2,7 +2,10 @@ package fix
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +23,8 @@ const (
 	maxNamedOrders        = 20
 )
 
+var errDisconnected = errors.New("the FIX connection ended before the request was sent")
+
 // abandonedOrders are those of the connections and processes that have ended under CancelOnDisconnect. Their cancels are
 // not requests: they have no answer, need no journal entry and no generation, and are repeated until the order closes.
 type abandonedOrders struct {
@@ -29,6 +34,10 @@ type abandonedOrders struct {
 	mutex sync.Mutex
 	// cancels has, by OrderID, the last cancel that is not known to have failed.
 	cancels map[uint64]sentCancel
+	// appliedBatch is the last that has applied one. While the quota spreads them over batches, the others are not repeated.
+	appliedBatch uint64
+	// isClosing is set from the end of a connection until its last requests have been flushed.
+	isClosing bool
 }
 
 type sentCancel struct {
@@ -76,7 +85,7 @@ func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue f
 			}
 			// A cancel may have overtaken the version that has opened since.
 			last, next := a.cancels[o.OrderID], sentCancel{settledBatch, cancel.TargetID, o.Status == enum.OrdStatus_PENDING_NEW}
-			if last.targetID != next.targetID || last.isPendingNew != next.isPendingNew || settledBatch >= last.afterBatch+cancelRepeatBatches {
+			if last.targetID != next.targetID || last.isPendingNew != next.isPendingNew || settledBatch >= max(last.afterBatch, a.appliedBatch)+cancelRepeatBatches {
 				due = append(due, dueCancel{o.OrderID, next, s.appendOperations(nil, cancel)})
 			}
 		}
@@ -96,15 +105,29 @@ func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue f
 
 // handleEnvelope makes the cancels of an envelope that was not applied due again.
 func (a *abandonedOrders) handleEnvelope(envelope *client.Envelope) {
-	if envelope.Status == client.StatusApplied {
+	if !slices.ContainsFunc(envelope.Tags, func(operationTag int64) bool { return operationTag < 0 }) {
 		return
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if envelope.Status == client.StatusApplied {
+		a.appliedBatch = envelope.Batch
+		return
+	}
 	for _, operationTag := range envelope.Tags {
 		if operationTag < 0 {
 			delete(a.cancels, uint64(-operationTag))
 		}
+	}
+}
+
+// handleClosing keeps every order that has not left the process from doing so, if Options.CancelOnDisconnect is set.
+func (b *bridge) handleClosing() {
+	if b.CancelOnDisconnect {
+		b.abandoned.mutex.Lock()
+		defer b.abandoned.mutex.Unlock()
+		b.abandoned.isClosing = true
+		b.client.WithdrawOrders(b.Trader.ID, math.MaxInt64, errDisconnected)
 	}
 }
 
@@ -115,6 +138,9 @@ func (a *application) HandleDisconnect() {
 		a.abandoned.lastID = max(a.abandoned.lastID, a.journal.state.LastID)
 		a.journal.mutex.Unlock()
 		a.cancelAbandonedOrders()
+		a.abandoned.mutex.Lock()
+		a.abandoned.isClosing = false
+		a.abandoned.mutex.Unlock()
 	}
 }
 
@@ -125,9 +151,10 @@ func (b *bridge) cancelAbandonedOrders() int {
 	})
 }
 
-// retryCancels runs until ctx ends.
+// retryCancels runs until ctx ends. It also enforces the orders' deadlines.
 func (b *bridge) retryCancels(ctx context.Context) {
 	for ticks := time.Tick(retryInterval); ctx.Err() == nil; {
+		b.withdrawOverdueOrders()
 		b.cancelAbandonedOrders()
 		select {
 		case <-ticks:

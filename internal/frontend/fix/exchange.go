@@ -13,6 +13,7 @@ import (
 // exchange is the part of client.Client that the bridge uses. Tests supply a modelexchange.Client.
 type exchange interface {
 	Enqueue(trader client.TraderID, tag int64, operations ...client.Operation) error
+	WithdrawOrders(trader client.TraderID, lastTag int64, cause error)
 	Execute(ctx context.Context, trader client.TraderID, operations ...client.Operation) (*client.Result, error)
 	Resolve(ctx context.Context, handle client.Handle) (*client.Resolution, error)
 	WaitForEarlierEnvelopes(ctx context.Context) error

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quickfixgo/quickfix"
 	"github.com/stretchr/testify/require"
@@ -86,7 +87,7 @@ func (h *harness) receiveMessage(text string) (operations []client.Operation) {
 	t := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(text), nextID: h.journal.state.LastID + 1, cutTimeMS: h.timeMS}
 	t.entry.TimeMS = h.timeMS
 	h.rejection = t.translate()
-	h.bundles = t.listBundles()
+	h.bundles = t.listBundles(time.Now())
 	h.commit(&t.entry)
 	for _, sent := range h.bundles {
 		if sent.isGuarded {

@@ -39,7 +39,7 @@ func TestRequestIsNotSubmittedUnlessItIsDurable(t *testing.T) {
 	require.Nil(t, request.translate())
 	require.NoError(t, h.journal.stageEntry(func(*state) *entry { return &request.entry }))
 	h.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
-	require.ErrorIs(t, (&application{bridge: &bridge{journal: h.journal}, stagedBundles: request.listBundles()}).PrepareFlush()(), syscall.ENOSPC)
+	require.ErrorIs(t, (&application{bridge: &bridge{journal: h.journal}, stagedBundles: request.listBundles(time.Now())}).PrepareFlush()(), syscall.ENOSPC)
 }
 
 func TestJournalWithoutItsFirstSegmentIsRefused(t *testing.T) {

@@ -29,7 +29,14 @@ func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 	}
 	timeout := time.AfterFunc(shutdownCancelTimeout, func() { cancel(fmt.Errorf("no order has closed for %s", shutdownCancelTimeout)) })
 	defer timeout.Stop()
-	sdk, err := env.dial(ctx, client.Config{Network: b.Network, Traders: []client.Trader{b.Trader}, HoldsDuringOverload: true})
+	const cancelTag = 1
+	// A low quota can spread the cancels of one attempt over more than the timeout.
+	observeClosures := func(envelope *client.Envelope) {
+		if slices.Contains(envelope.Tags, cancelTag) && slices.Contains(envelope.Results, client.ResultOK) {
+			timeout.Reset(shutdownCancelTimeout)
+		}
+	}
+	sdk, err := env.dial(ctx, client.Config{Network: b.Network, Traders: []client.Trader{b.Trader}, HoldsDuringOverload: true, OnEnvelope: observeClosures})
 	if err != nil {
 		return err
 	}
@@ -43,7 +50,7 @@ func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 	mayHaveEarlierEnvelopes := len(owned.earlierIDs) > 0
 	err = b.retryOperation(ctx, sdk, "close every order of the session", func(ctx context.Context) error {
 		for _, id := range ids {
-			_ = sdk.Enqueue(b.Trader.ID, 0, client.NewCancelOrder(id)) // The next attempt repeats a failed cancel.
+			_ = sdk.Enqueue(b.Trader.ID, cancelTag, client.NewCancelOrder(id)) // The next attempt repeats a failed cancel.
 		}
 		_ = sdk.Drain(ctx) // The next call fails too.
 		openIDs, err := owned.listOpenOrders(ctx, sdk, b.Trader.ID)

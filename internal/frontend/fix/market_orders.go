@@ -2,7 +2,6 @@ package fix
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,24 +50,6 @@ func (t *translator) expireAfterCall(parsed client.Order) (client.Order, error) 
 	}
 	parsed, err := client.ExpireAfterCall(t.market.market, parsed)
 	return parsed, cmp.Or(t.market.err, err)
-}
-
-// readMarketIfNeeded delays the session's later requests, which keeps their order.
-func (a *application) readMarketIfNeeded(message fixsession.Message) (reply marketReply) {
-	if !needsMarket(message) {
-		return reply
-	}
-	instrument, err := a.catalog.Load().FindInstrument(message.GetValue(tag.Symbol))
-	if err != nil {
-		return marketReply{err: err}
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
-	defer cancel()
-	reply.market, reply.err = a.client.GetMarketPrivately(ctx, instrument.ID)
-	if reply.err != nil {
-		reply.err = fmt.Errorf("the market could not be read: %w", reply.err)
-	}
-	return reply
 }
 
 func (t *translator) checkPricedOrderFields() error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -39,6 +41,7 @@ type model struct {
 	// other is another client of the bridge's trader, and of the counterparty.
 	other       *modelexchange.Client
 	diskTimeout time.Duration
+	limits      clientLimits
 	// waitUntilIdle is synctest.Wait, unless the test uses real time.
 	waitUntilIdle func()
 }
@@ -78,6 +81,41 @@ func (m *model) listOpenPrices() (prices []int64) {
 	return prices
 }
 
+// clientLimits holds the faults of a limitedClient. 0 disables each.
+type clientLimits struct {
+	// A submission of more than quotaSlots operations ends as over_quota, as for a throttled trader.
+	quotaSlots atomic.Int64
+	// readDelay delays each read of a market.
+	readDelay atomic.Int64
+}
+
+type limitedClient struct {
+	*modelexchange.Client
+	limits     *clientLimits
+	onEnvelope func(*client.Envelope)
+}
+
+func (c *limitedClient) Enqueue(trader client.TraderID, tag int64, operations ...client.Operation) error {
+	if quotaSlots := c.limits.quotaSlots.Load(); quotaSlots == 0 || int64(len(operations)) <= quotaSlots {
+		return c.Client.Enqueue(trader, tag, operations...)
+	}
+	time.AfterFunc(retryInterval, func() {
+		if c.Err() == nil {
+			c.onEnvelope(&client.Envelope{Status: client.StatusOverQuota, Tags: slices.Repeat([]int64{tag}, len(operations))})
+		}
+	})
+	return nil
+}
+
+func (c *limitedClient) GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error) {
+	select {
+	case <-time.After(time.Duration(c.limits.readDelay.Load())):
+	case <-ctx.Done():
+	case <-c.Done():
+	}
+	return c.Client.GetMarketPrivately(ctx, instrument)
+}
+
 // process is one run of a bridge.
 type process struct {
 	*model
@@ -100,8 +138,8 @@ func (m *model) startProcess(disk *memoryfs.Disk) *process {
 	p := &process{model: m, disk: disk, bridge: newBridge(m.options, owned), listening: make(chan struct{}), terminate: terminate}
 	p.bridge.watchdog.timeout = min(p.bridge.watchdog.timeout, m.diskTimeout)
 	dial := func(_ context.Context, config client.Config) (exchange, error) {
-		sdk := m.exchange.Dial(config)
-		p.sdk.CompareAndSwap(nil, sdk)
+		sdk := &limitedClient{Client: m.exchange.Dial(config), limits: &m.limits, onEnvelope: config.OnEnvelope}
+		p.sdk.CompareAndSwap(nil, sdk.Client)
 		return sdk, nil
 	}
 	serve := func(ctx context.Context, a *application) error {
@@ -152,7 +190,14 @@ func (p *process) send(text string) quickfix.MessageRejectError {
 }
 
 func (p *process) sendMessage(message fixsession.Message) quickfix.MessageRejectError {
-	rejection, err := p.application.HandleRequest(message, time.Now())
+	arrivalTime := time.Now()
+	if done, deadline := p.application.prepareRequest(message, arrivalTime); done != nil {
+		select {
+		case <-done:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+	rejection, err := p.application.HandleRequest(message, arrivalTime)
 	require.NoError(p.t, err)
 	require.NoError(p.t, p.application.PrepareFlush()())
 	return rejection

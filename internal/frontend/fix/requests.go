@@ -40,7 +40,7 @@ type translator struct {
 	nextID uint64
 	// cutTimeMS is the time of the latest certified cut. Only a MassQuote needs it.
 	cutTimeMS int64
-	// market is set for a message for which needsMarket holds.
+	// market is read only for a message for which needsMarket holds.
 	market marketReply
 
 	entry entry
@@ -129,7 +129,7 @@ func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 }
 
 func (t *translator) addRequest(clOrdID string, r *request) {
-	r.ID, r.ClOrdID = t.nextID, clOrdID
+	r.ID, r.ClOrdID, r.messageType = t.nextID, clOrdID, t.message.GetType()
 	t.entry.Requests = append(t.entry.Requests, r)
 	t.nextID = r.getLastOperationID() + 1
 }

@@ -322,7 +322,7 @@ func (m *model) writeEarlierJournal(disk *memoryfs.Disk, messages ...string) (j 
 		old := translator{state: j.state, catalog: newHarness(m.t).catalog, defaultAccount: modelAccount, message: parseRequest(text), nextID: j.state.LastID + 1}
 		old.entry.TimeMS = time.Now().UnixMilli()
 		require.Nil(m.t, old.translate())
-		operations = append(operations, old.listBundles()[0].operations...)
+		operations = append(operations, old.listBundles(time.Now())[0].operations...)
 		require.NoError(m.t, j.commit(&old.entry))
 	}
 	return j, operations

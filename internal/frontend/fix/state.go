@@ -98,6 +98,9 @@ type request struct {
 	Route []fixsession.Field `json:",omitempty"`
 	// IsRequote marks the cancel that a MassQuote implies. It has no answer if the quote has closed otherwise.
 	IsRequote bool `json:",omitempty"`
+	// messageType and retryCount are not stored, because only the process that received a request submits it.
+	messageType enum.MsgType
+	retryCount  int
 }
 
 func (r *request) isReplacement() bool { return r.Order != nil && r.TargetID != 0 }

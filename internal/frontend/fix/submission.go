@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quickfixgo/enum"
 
@@ -13,7 +14,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// The bridge submits each request once, in the order of arrival. Only the SDK holds and retries it.
+// The bridge submits each request once, in the order of arrival. Only the SDK holds and retries it, except for a
+// cancel that a cut has rejected as over_quota.
 
 // These leave room for the session request in a power of two.
 const (
@@ -29,6 +31,8 @@ type bundle struct {
 	// isGuarded is set if a session request precedes them. Only the cancels of a starting bridge have none.
 	isGuarded  bool
 	operations []client.Operation
+	// deadline is set if the bundle has an order.
+	deadline time.Time
 }
 
 // guardedTagFlag is added to the tag of a guarded bundle. It is above every ID.
@@ -59,13 +63,17 @@ func (s *state) appendOperations(operations []client.Operation, r *request) []cl
 	return operations
 }
 
-func (t *translator) listBundles() (bundles []bundle) {
+func (t *translator) listBundles(arrivalTime time.Time) (bundles []bundle) {
 	maxOperationCount := uint64(maxBundleOperations)
 	if t.message.GetType() == enum.MsgType_ORDER_MASS_CANCEL_REQUEST {
 		maxOperationCount = maxMassCancelOperations
 	}
 	for _, requests := range t.groupRequests(maxOperationCount) {
-		bundles = append(bundles, t.buildBundle(requests))
+		built := t.state.buildBundle(requests, t.getRequestID())
+		if slices.ContainsFunc(requests, func(r *request) bool { return r.Order != nil }) {
+			built.deadline = arrivalTime.Add(requestTimeout)
+		}
+		bundles = append(bundles, built)
 	}
 	return bundles
 }
@@ -92,13 +100,14 @@ func (t *translator) groupRequests(maxOperationCount uint64) (groups [][]*reques
 	return groups
 }
 
-func (t *translator) buildBundle(requests []*request) bundle {
-	generation := t.state.Session.OwnGeneration
+// buildBundle takes the ClOrdID or QuoteID of the requests' message.
+func (s *state) buildBundle(requests []*request, messageID string) bundle {
+	generation := s.Session.OwnGeneration
 	built := bundle{firstID: requests[0].ID, lastID: requests[len(requests)-1].getLastOperationID(), isGuarded: generation != 0}
-	described := reference{messageType: t.message.GetType(), firstID: built.firstID, clOrdID: t.getRequestID()}
+	described := reference{messageType: requests[0].messageType, firstID: built.firstID, clOrdID: messageID}
 	operations := make([]client.Operation, 1, 1+len(requests)) // The first is the session request.
 	for _, r := range requests {
-		operations = t.state.appendOperations(operations, r)
+		operations = s.appendOperations(operations, r)
 		if r.Order != nil {
 			described.orderID, described.hasDayOrder = r.Order.OrderID, described.hasDayOrder || r.Order.IsDayOrder
 		}
@@ -116,8 +125,9 @@ func (b *bridge) submitBundles(bundles []bundle) {
 	var refusal error
 	var refusedIDs []uint64
 	b.abandoned.mutex.Lock()
+	now := time.Now()
 	for _, submitted := range bundles {
-		err := b.client.Enqueue(b.Trader.ID, submitted.getTag(), submitted.operations...)
+		err := b.submitBundle(&submitted, now)
 		if err != nil && b.client.Err() == nil {
 			refusal, refusedIDs = err, submitted.appendIDs(refusedIDs)
 		}
@@ -126,6 +136,20 @@ func (b *bridge) submitBundles(bundles []bundle) {
 	if refusal != nil {
 		b.failRequests(refusal, refusedIDs...)
 	}
+}
+
+// submitBundle requires abandoned.mutex.
+func (b *bridge) submitBundle(submitted *bundle, now time.Time) error {
+	switch {
+	case submitted.deadline.IsZero():
+	case b.abandoned.isClosing:
+		return errDisconnected
+	case !now.Before(submitted.deadline):
+		return errRequestTimeout
+	default:
+		b.deadlines.addDeadline(submitted.deadline, submitted.getTag())
+	}
+	return b.client.Enqueue(b.Trader.ID, submitted.getTag(), submitted.operations...)
 }
 
 // appendIDs appends the IDs of the operations, which include those of the requests.
@@ -154,10 +178,13 @@ func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 	b.abandoned.handleEnvelope(envelope)
 	isAuthorized := func(code client.ResultCode) bool { return code != client.ResultNotAuthorized }
 	var failedIDs []uint64
+	var overQuotaIDs [][]uint64
 	for index := 0; index < len(envelope.Tags); {
 		decoded, tagCount := decodeBundle(envelope.Tags[index:])
 		switch {
 		case envelope.Tags[index] <= 0:
+		case envelope.Status == client.StatusOverQuota && decoded.isGuarded:
+			overQuotaIDs = append(overQuotaIDs, decoded.appendIDs(nil))
 		case envelope.Status != client.StatusApplied:
 			failedIDs = decoded.appendIDs(failedIDs)
 		case !decoded.isGuarded:
@@ -166,6 +193,9 @@ func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 			b.unauthorizedIDs = decoded.appendIDs(b.unauthorizedIDs)
 		}
 		index += tagCount
+	}
+	if overQuotaIDs != nil {
+		failedIDs = append(failedIDs, b.retryCancelBundles(overQuotaIDs)...)
 	}
 	switch {
 	case failedIDs == nil:

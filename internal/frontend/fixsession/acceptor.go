@@ -87,6 +87,13 @@ type Config struct {
 
 	// OnLogon precedes the requests that follow a valid logon. It is called like a method of Application.
 	OnLogon func() error
+	// OnClosing reports a Logout or the end of a connection at once, while its last requests may still await their
+	// handling or their flush. It is called once before Application.HandleDisconnect, on any goroutine.
+	OnClosing func()
+	// PrepareRequest precedes each call of Application.HandleRequest, and must not block. Unless done is nil, the
+	// session waits for it until deadline, or less if a message of UrgentTypes follows.
+	PrepareRequest func(request Message, arrivalTime time.Time) (done <-chan struct{}, deadline time.Time)
+	UrgentTypes    []enum.MsgType
 }
 
 type acceptor struct {
@@ -166,6 +173,9 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 
 	c := startConnection(s, scanner, &a.Config)
 	current := newSession(&a.Config, c.addRound)
+	if a.PrepareRequest != nil {
+		current.prepareRequest = func(request Message, arrivalTime time.Time) { current.waitForPreparation(ctx, c, request, arrivalTime) }
+	}
 	current.handleLogon(logon)
 	runSession(ctx, current, c)
 	flushErr := c.finishRounds()
@@ -180,19 +190,9 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	ticker := time.NewTicker(timerResolution)
 	defer ticker.Stop()
 	defer s.flushMessages()
+	defer c.reportClosing()
 	for shutdown := ctx.Done(); s.err == nil; {
-		for round := 0; round < maxReportRounds && c.hasReportCapacity(); round++ {
-			sentCount := s.sendReports()
-			if sentCount != maxReportsPerRound {
-				break
-			}
-			s.flushMessages()
-		}
-		// While a sync runs, the next round grows. Many small ones would fill the queue, and stop the session.
-		hasChanges := len(s.unflushed) > 0 || s.unflushedInputCount > 0
-		if hasChanges && c.roundCount.Load() == 0 || s.unflushedInputCount >= maxRequestsPerRound {
-			s.flushMessages()
-		}
+		s.sendDueOutput(c)
 		if s.err != nil {
 			return
 		}
@@ -215,11 +215,32 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	}
 }
 
+// sendDueOutput sends the queued reports, and ends the round if it is due.
+func (s *session) sendDueOutput(c *connection) {
+	if s.logoutSequence != 0 {
+		c.reportClosing()
+	}
+	for round := 0; round < maxReportRounds && c.hasReportCapacity(); round++ {
+		sentCount := s.sendReports()
+		if sentCount != maxReportsPerRound {
+			break
+		}
+		s.flushMessages()
+	}
+	// While a sync runs, the next round grows. Many small ones would fill the queue, and stop the session.
+	hasChanges := len(s.unflushed) > 0 || s.unflushedInputCount > 0
+	if hasChanges && c.roundCount.Load() == 0 || s.unflushedInputCount >= maxRequestsPerRound {
+		s.flushMessages()
+	}
+}
+
 // handleBurst handles m and the messages that wait behind it, until a report is queued.
 func handleBurst(s *session, c *connection, m receivedMessage) {
 	for count := 1; ; count++ {
 		s.idleSince, s.isProbing = time.Now(), false
-		m.arrivalTime = s.idleSince
+		if m.isUrgent {
+			c.urgentCount.Add(-1)
+		}
 		s.dispatchMessage(c, m)
 		s.unflushedInputCount++
 		if count == maxRequestsPerBurst || len(c.incoming) == 0 || len(s.ReportQueued) > 0 || s.err != nil {

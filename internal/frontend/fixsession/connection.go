@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -43,6 +44,10 @@ type connection struct {
 	// progress of the writer.
 	roundCount       atomic.Int32
 	flushed, written chan struct{}
+	// urgentCount counts the urgent messages that the session has not taken, and the end of the input.
+	urgentCount atomic.Int32
+	// reportClosing calls Config.OnClosing once.
+	reportClosing func()
 }
 
 // startConnection takes over scanner, which reads from s.
@@ -51,6 +56,11 @@ func startConnection(s socket, scanner *bufio.Scanner, config *Config) *connecti
 		socket: s, incoming: make(chan receivedMessage, maxRequestsPerBurst), rounds: make(chan round, roundQueueLength), flushResult: make(chan error, 1),
 		outgoing: make(chan []byte, writeQueueLength), flushed: make(chan struct{}, 1), written: make(chan struct{}, 1),
 	}
+	c.reportClosing = sync.OnceFunc(func() {
+		if config.OnClosing != nil {
+			config.OnClosing()
+		}
+	})
 	go c.flushRounds()
 	go c.readMessages(scanner, config)
 	go c.writeMessages()
@@ -63,13 +73,19 @@ func (c *connection) readMessages(scanner *bufio.Scanner, config *Config) {
 	for wasGarbled := false; scanner.Scan(); {
 		m, err := parseMessage(scanner.Bytes())
 		if err == nil {
-			c.incoming <- receivedMessage{Message: m, isValidated: config.validateFields(m) == nil}
+			received := receivedMessage{Message: m, arrivalTime: time.Now(), isValidated: config.validateFields(m) == nil, isUrgent: config.isUrgent(m)}
+			if received.isUrgent {
+				c.urgentCount.Add(1)
+			}
+			c.incoming <- received
 		} else if !wasGarbled {
 			config.Logger.Warn("ignoring FIX input", "error", errGarbled)
 		}
 		wasGarbled = err != nil
 	}
 	c.readErr = scanner.Err()
+	c.urgentCount.Add(1)
+	c.reportClosing()
 }
 
 func (c *connection) addRound(next round) {

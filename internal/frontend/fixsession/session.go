@@ -36,11 +36,15 @@ type receivedMessage struct {
 	arrivalTime time.Time
 	// isValidated is set if the connection's reader has found that validateFields accepts Message.
 	isValidated bool
+	// isUrgent is the result of Config.isUrgent.
+	isUrgent bool
 }
 
 // session is the protocol state of one authenticated connection.
 type session struct {
 	sender
+	// prepareRequest is nil without Config.PrepareRequest.
+	prepareRequest func(request Message, arrivalTime time.Time)
 	// heartbeatInterval is 0 if the initiator asked for no heartbeats.
 	heartbeatInterval time.Duration
 	// idleSince is the time of the last incoming message or, if isProbing, of the TestRequest that followed it.
@@ -275,6 +279,9 @@ func (s *session) applyMessage(m Message, arrivalTime time.Time) rejection {
 			s.abortSession(errors.New("the session is already logged on"))
 		}
 	default:
+		if s.prepareRequest != nil {
+			s.prepareRequest(m, arrivalTime)
+		}
 		cause, err := s.Application.HandleRequest(m, arrivalTime)
 		s.recordError(err)
 		return cause
