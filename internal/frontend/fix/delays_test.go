@@ -164,6 +164,7 @@ func TestRetriedCancelSparesALaterQuoteWithItsID(t *testing.T) {
 	runDefaultModel(t, func(t *testing.T, m *model) {
 		p := m.startListening(memoryfs.New())
 		p.expectReports(formatMassQuote("Q1 301=0", "55=AAA-USD 132=0.91 134=1"), "150=0")
+		p.sdk.Load().SuspendConnection(settlementTime / 2) // Q2 is still pending at the retry.
 		m.limits.quotaSlots.Store(1)
 		require.Nil(t, p.send("35=F 11=C 41=Q1:AAA-USD:bid"))
 		m.limits.quotaSlots.Store(0)
