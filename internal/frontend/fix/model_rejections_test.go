@@ -40,6 +40,7 @@ func TestModelOpensNoRejectedOrder(t *testing.T) {
 		p, isRejected := s.restart(memoryfs.New()), map[string]bool{}
 		copied := p.disk.Clone()
 		for range stepCount {
+			s.limits.readDelay.Store([]int64{0, int64(queryTimeout + time.Millisecond)}[s.random.IntN(2)])
 			switch choice := s.random.IntN(20); {
 			case choice < 9 || len(s.sent) == 0:
 				draw := []func() string{s.drawMessage, s.drawMessage, s.drawMarketOrder}[s.random.IntN(3)]
@@ -52,13 +53,18 @@ func TestModelOpensNoRejectedOrder(t *testing.T) {
 				s.disturb()
 			case choice < 17:
 				s.limits.quotaSlots.Store([]int64{0, 0, 2}[s.random.IntN(3)])
-				s.limits.readDelay.Store([]int64{0, int64(queryTimeout + time.Second)}[s.random.IntN(2)])
 			case choice == 17:
 				require.NoError(t, p.application.ResetSequences())
-			case choice == 18:
-				copied = p.disk.Clone()
 			default:
+				if choice == 18 { // The copy may lack only a request that the bridge rejects.
+					time.Sleep(time.Minute)
+					copied = p.disk.Clone()
+					s.sent = append(s.sent, sentMessage{s.drawMarketOrder(), time.Now()})
+					require.Nil(t, p.send(s.sent[len(s.sent)-1].text))
+					s.collectRejections(p, isRejected)
+				}
 				p.kill()
+				s.limits.readDelay.Store(0)
 				p = s.restart(copied.Clone())
 			}
 			time.Sleep(time.Duration(s.random.IntN(3)) * 70 * time.Millisecond)
@@ -73,7 +79,8 @@ func TestModelOpensNoRejectedOrder(t *testing.T) {
 		for _, settlement := range s.exchange.ListSettlements(modelTrader) {
 			remainingCount := 0
 			for record := range settlement.Traders[0].All() {
-				if recorded, isValid := decodeReference(record.Request.Reference); isValid {
+				if record.Kind == client.RecordSessionRequest {
+					recorded, _ := decodeReference(record.Request.Reference)
 					requestID, remainingCount = recorded.clOrdID, record.Request.OperationCount
 					continue
 				}
