@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { type Bundle, BundlePart } from "../src/bundle.js";
 import { computeSlots } from "../src/credit.js";
-import { Side } from "../src/index.js";
+import { Side, TimeInForce } from "../src/index.js";
 import type { Operation } from "../src/operations.js";
 import { Queue } from "../src/queue.js";
 
@@ -12,7 +12,15 @@ const INTERVAL_MS = 200;
 const CANCEL: Operation = { kind: "cancelAll" };
 const ORDER: Operation = {
   kind: "placeOrder",
-  order: { clientOrderId: 1n, account: 2, instrument: 0, side: Side.BUY, price: 1, quantity: 1 },
+  order: {
+    clientOrderId: 1n,
+    account: 2,
+    instrument: 0,
+    side: Side.BUY,
+    price: 1,
+    quantity: 1,
+    timeInForce: TimeInForce.ONE_BATCH,
+  },
 };
 
 function createQueue(context: TestContext, reportedSlots: number) {
