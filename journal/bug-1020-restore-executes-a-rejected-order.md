@@ -23,8 +23,9 @@ The directory and the exchange are then exactly as after an ordinary crash at th
 ## Fixed after 0.6.0
 
 - **Found by** an independent tester of 0.6.0, on real processes: an order that was rejected in an outage of every gateway bought 7 lots after a restore.
-- **Fix.** The two cases have the same bytes, so the bridge takes the reading that cannot trade. The first logon of each process raises the horizon, and a resend that is not dated after it gets BusinessMessageReject.
+- **Fix.** The two cases have the same bytes, so the bridge takes the reading that cannot trade. The first logon after each restart raises the horizon, and a resend that is not dated after it gets BusinessMessageReject.
   The start's time would not do: an earlier process that reaches no gateway keeps rejecting requests after its successor has started.
+- **What failed.** Raising it after the first start too refused the order that QuickFIX queues just before its first logon, although the directory has had no other process.
 - **Rejected.** A mark for an orderly shutdown proves nothing either, since a later process may have started from that directory and never opened its session. Raising the horizon at every logon would end FIX's recovery from a dropped connection.
 - **Cost.** An order that an engine queues while the bridge restarts must be sent again as a new request, which undoes the gain of bug 804. An unknown order with PossResend is refused for 7 days after any start, not only the first.
 - **Test.** `TestOldCopyRefusesTheResendOfARequestWithoutARecord` replaces the test of the limit.

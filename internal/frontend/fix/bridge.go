@@ -87,6 +87,8 @@ type bridge struct {
 	catalog        atomic.Pointer[client.Catalog]
 	// isUpgrade is set if the journal has requests from before the first generation of its session.
 	isUpgrade bool
+	// isFirstStart is set if no earlier process has used the directory.
+	isFirstStart bool
 	// connected is closed once the client's callbacks may run. They apply settlements only while isFollowing is set.
 	connected   chan struct{}
 	isFollowing bool

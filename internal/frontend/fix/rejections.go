@@ -49,10 +49,10 @@ func (t *translator) checkRejectedResend() error {
 	return fmt.Errorf("the bridge rejected a request with the resent ID %.64q at %s; send it as a new request", t.getRequestID(), formatTime(rejected.TimeMS))
 }
 
-// handleLogon raises the horizon at the first logon of the process. Until then the initiator may have sent requests to
+// handleLogon raises the horizon at the first logon after a restart. Until then the initiator may have sent requests to
 // another process, from a later copy of the directory or still running, and nothing shows those that it rejected.
 func (a *application) handleLogon() error {
-	if a.hasLogon {
+	if a.hasLogon || a.isFirstStart {
 		return nil
 	}
 	a.hasLogon = true

@@ -46,7 +46,8 @@ func (s *state) chooseBarrierID() uint64 {
 // directory may have received any request up to it. It returns false if the journal has failed.
 func (b *bridge) recordStart(settledBatch uint64) bool {
 	_ = b.journal.stageEntry(func(s *state) *entry {
-		b.isUpgrade = s.LastID != 0 && s.Session.Generation == 0
+		b.isFirstStart = s.LastID == 0
+		b.isUpgrade = !b.isFirstStart && s.Session.Generation == 0
 		e := &entry{TimeMS: time.Now().UnixMilli(), BarrierID: s.chooseBarrierID(), MayRepeatOutbox: true}
 		e.StartedSessionID = cmp.Or(s.Session.ID, b.journal.sessionFileID, 1+rand.Uint64N(math.MaxUint64))
 		if b.journal.sessionFileID == 0 {
@@ -55,7 +56,7 @@ func (b *bridge) recordStart(settledBatch uint64) bool {
 		if s.Batch == nil {
 			e.Batch = &settledBatch
 		}
-		if s.LastID == 0 {
+		if b.isFirstStart {
 			e.PrunedUntilMS = e.TimeMS
 		}
 		return e
