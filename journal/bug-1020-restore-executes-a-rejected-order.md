@@ -28,4 +28,4 @@ The directory and the exchange are then exactly as after an ordinary crash at th
 - **What failed.** Raising it after the first start too refused the order that QuickFIX queues just before its first logon, although the directory has had no other process.
 - **Rejected.** A mark for an orderly shutdown proves nothing either, since a later process may have started from that directory and never opened its session. Raising the horizon at every logon would end FIX's recovery from a dropped connection.
 - **Cost.** An order that an engine queues while the bridge restarts must be sent again as a new request, which undoes the gain of bug 804. An unknown order with PossResend is refused for 7 days after any start, not only the first.
-- **Test.** `TestOldCopyRefusesTheResendOfARequestWithoutARecord` replaces the test of the limit.
+- **Test.** `TestOldCopyRefusesTheResendOfARequestWithoutARecord` replaces the test of the limit. The test "kill under load" of `TestBridge` now takes this refusal as the one answer to an order that the killed bridge had not stored, and requires that such an order is not open.

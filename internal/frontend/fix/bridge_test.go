@@ -176,7 +176,8 @@ func checkOrdersDuringStall(t *testing.T, bridge *fixtest.Bridge, network *clien
 	}
 }
 
-// Every order gets exactly one report, and the accepted ones are exactly those that the exchange holds.
+// Every order gets exactly one answer, and the accepted ones are exactly those that the exchange holds. The resend of an
+// order that a killed bridge had not stored gets a BusinessMessageReject.
 func checkKillUnderLoad(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client) {
 	const orderCount, inFlightCount, killInterval = 400, 50, 110
 	initiator := bridge.Connect()
@@ -190,9 +191,15 @@ func checkKillUnderLoad(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client
 	for len(isReported) < orderCount {
 		body := &receiveMessage(t, initiator).Body
 		clOrdID, _ := body.GetString(tag.ClOrdID)
+		isRefused := body.Has(tag.BusinessRejectRefID)
+		if isRefused {
+			clOrdID, _ = body.GetString(tag.BusinessRejectRefID)
+			text, _ := body.GetString(tag.Text)
+			require.Contains(t, text, "the bridge may lack requests from before")
+		}
 		require.False(t, isReported[clOrdID], "second report of order %s", clOrdID)
 		isReported[clOrdID] = true
-		if orderID, _ := body.GetString(tag.OrderID); !body.Has(tag.OrdRejReason) {
+		if orderID, _ := body.GetString(tag.OrderID); !isRefused && !body.Has(tag.OrdRejReason) {
 			acceptedIDs = append(acceptedIDs, orderID)
 		}
 		if index := len(isReported) + inFlightCount - 1; index < orderCount {
