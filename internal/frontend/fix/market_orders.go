@@ -2,7 +2,6 @@ package fix
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,24 +50,6 @@ func (t *translator) expireAfterCall(parsed client.Order) (client.Order, error) 
 	}
 	parsed, err := client.ExpireAfterCall(t.market.market, parsed)
 	return parsed, cmp.Or(t.market.err, err)
-}
-
-// readMarketIfNeeded delays the session's later requests, which keeps their order.
-func (a *application) readMarketIfNeeded(message fixsession.Message) (reply marketReply) {
-	if !needsMarket(message) {
-		return reply
-	}
-	instrument, err := a.catalog.Load().FindInstrument(message.GetValue(tag.Symbol))
-	if err != nil {
-		return marketReply{err: err}
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
-	defer cancel()
-	reply.market, reply.err = a.client.GetMarketPrivately(ctx, instrument.ID)
-	if reply.err != nil {
-		reply.err = fmt.Errorf("the market could not be read: %w", reply.err)
-	}
-	return reply
 }
 
 func (t *translator) checkPricedOrderFields() error {
@@ -121,13 +102,13 @@ func (t *translator) priceOrder(scope orderScope) (parsed client.Order, err erro
 }
 
 // comparePricedTerms is compareTerms for a message for which needsMarket holds. The market may have changed since the
-// request of chain, so only the fields of the message count. No amount is stored, and no record shows a market order.
+// request of chain, so only the fields of the message, which may be invalid, count. No amount is stored, and no record shows a market order.
 func (t *translator) comparePricedTerms(chain *order) termsComparison {
 	scope, err := t.parseScope()
 	switch {
 	case chain == nil || chain.LacksTerms:
 		return termsUnknown
-	case err != nil || !scope.matchesOrder(chain):
+	case err != nil || scope.instrument == nil || !scope.matchesOrder(chain):
 		return termsDifferent
 	case !chain.IsMarket || !isMarketOrder(t.message) || t.getField(tag.CashOrderQty) != "":
 		return termsUnknown
