@@ -21,8 +21,10 @@ const (
 	// Rules4 admits envelopes that are bound to a gateway, and corrects the limits. docs/compatibility.md lists the differences.
 	Rules4 RulesVersion = 4
 	// Rules5 adds unique orders, order revisions and sessions.
-	Rules5      RulesVersion = 5
-	LatestRules              = Rules5
+	Rules5 RulesVersion = 5
+	// Rules6 adds call orders, and exempts the safety controls from the limits.
+	Rules6      RulesVersion = 6
+	LatestRules              = Rules6
 )
 
 // ErrUnsupported marks a rules version, parameter or kind of amendment that only a later release may know.

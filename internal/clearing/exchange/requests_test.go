@@ -218,7 +218,7 @@ func listUniqueOrders(trader *portfolio.Trader) (used []portfolio.UsedID) {
 }
 
 func TestRules5SnapshotFixture(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, useRules(protocol.Rules5))
 	h.exchange.batch.Network = newFixtureNetwork(t, h.genesis)
 	h.expectResults("ok ok", 0, setLimit(1, protocol.LimitUniqueOrderIDs, 300), schedulePhase(9, protocol.PhaseCall))
 	h.expectResults("ok ok ok", 1, openSession(9, 2), guardOperations(2, 1), placeUniqueOrder(7, 1))

@@ -19,6 +19,7 @@ var amendments = []protocol.Change{
 	protocol.SetParameters("reveal_mode", "trader"),
 	protocol.SetParameters("rules_version", "4"),
 	protocol.SetParameters("rules_version", "5"),
+	protocol.SetParameters("rules_version", "6"),
 }
 
 // submitAmendment submits the amendment that precedes the fault at faultIndex, if there is one.

@@ -27,7 +27,7 @@ const (
 type Options struct {
 	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum, mixed, changes or recovery."`
 	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
-	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, back to trader reveals, rules 4 and rules 5."`
+	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, back to trader reveals, and rules 4, 5 and 6."`
 	Archive     bool                `help:"Archive to two directories. The final reads follow the pruning of the ledger, and the audit covers every batch."`
 	FIX         bool                `name:"fix" help:"Also trade through a FIX bridge, which is killed every 2 s, and restored from old copies of its directory."`
 	REST        bool                `name:"rest" help:"Also trade through two REST bridges, which are killed in turn and get the same idempotency keys."`

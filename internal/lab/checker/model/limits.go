@@ -26,6 +26,7 @@ func (m *Model) hasRules2() bool { return m.rules >= protocol.Rules2 }
 func (m *Model) hasRules3() bool { return m.rules >= protocol.Rules3 }
 func (m *Model) hasRules4() bool { return m.rules >= protocol.Rules4 }
 func (m *Model) hasRules5() bool { return m.rules >= protocol.Rules5 }
+func (m *Model) hasRules6() bool { return m.rules >= protocol.Rules6 }
 
 // stateItemBytes is indexed by limit kind.
 var stateItemBytes = [...]int{0, 0, 512, 8, 64, 64, 128, 0, 80}
