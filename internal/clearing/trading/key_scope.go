@@ -1,6 +1,9 @@
 package trading
 
-import "kiwara.example/kiwara/internal/protocol"
+import (
+	"kiwara.example/kiwara/internal/clearing/portfolio"
+	"kiwara.example/kiwara/internal/protocol"
+)
 
 // findScope returns the scope of an applied envelope's key, or nil.
 func (t *traderRun) findScope(envelope *protocol.BatchEnvelope) *protocol.KeyScope {
@@ -32,8 +35,10 @@ func (t *traderRun) refuseOutsideScope(scope *protocol.KeyScope, operation *prot
 // isInScope takes an order operation. One with an unknown target is left to fail as such.
 func (t *traderRun) isInScope(scope *protocol.KeyScope, operation *protocol.Operation) bool {
 	switch operation.Kind {
-	case protocol.OperationPlaceOrder, protocol.OperationPlaceUniqueOrder:
+	case protocol.OperationPlaceOrder:
 		return t.allowsOrder(scope, &operation.Order)
+	case protocol.OperationPlaceUniqueOrder:
+		return t.allowsOrder(scope, &operation.Order) || t.allowsRetry(scope, &operation.Order)
 	case protocol.OperationCancelOrder, protocol.OperationReplaceOrder, protocol.OperationAmendOrder:
 		location := t.findTarget(operation.TargetOrderID)
 		return location.slot == 0 || t.allowsChange(scope, location, operation)
@@ -41,6 +46,12 @@ func (t *traderRun) isInScope(scope *protocol.KeyScope, operation *protocol.Oper
 	// The dead-man switch and the sessions concern all of the trader's orders, like a cancel-all without filters.
 	return (scope.HasAllAccounts() || (operation.FilterByAccount && scope.HasAccount(operation.Account))) &&
 		(len(scope.Instruments) == 0 || (operation.FilterByInstrument && scope.HasInstrument(operation.Instrument)))
+}
+
+// allowsRetry ignores the notional of a unique order whose ID is used, because a client may price each copy anew.
+func (t *traderRun) allowsRetry(scope *protocol.KeyScope, request *protocol.Order) bool {
+	_, isUsed := t.findUsedID(portfolio.UniqueOrderIDs, request.ClientOrderID)
+	return isUsed && t.step.Version >= protocol.Rules6 && scope.HasAccount(request.Account) && scope.HasInstrument(request.Instrument)
 }
 
 func (t *traderRun) allowsChange(scope *protocol.KeyScope, location orderLocation, operation *protocol.Operation) bool {

@@ -1,6 +1,8 @@
 package trading
 
 import (
+	"cmp"
+
 	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/protocol"
@@ -129,7 +131,8 @@ func (t *traderRun) applyBody(operations []preparedOperation, envelope *protocol
 			index += t.startRequest(new(operation.decode(envelope.Body)))
 			continue
 		default:
-			if code = t.checkOtherOperation(operation.kind, envelope.Key); code == protocol.ResultOK {
+			code = t.checkOtherOperation(operation, envelope)
+			if code == protocol.ResultOK {
 				decoded := operation.decode(envelope.Body)
 				code = t.applyOtherOperation(&decoded, outcome, index)
 			}
@@ -141,18 +144,23 @@ func (t *traderRun) applyBody(operations []preparedOperation, envelope *protocol
 	t.Records.MarkBoundary()
 }
 
-// checkOtherOperation makes the checks that need only the kind, so that a flood is refused cheaply.
-func (t *traderRun) checkOtherOperation(kind protocol.OperationKind, key protocol.PublicKey) protocol.ResultCode {
+// checkOtherOperation makes the checks that precede an operation's own. It decodes few operations, so that a flood is refused cheaply.
+func (t *traderRun) checkOtherOperation(operation *preparedOperation, envelope *protocol.BatchEnvelope) protocol.ResultCode {
+	kind := operation.kind
 	if kind.IsTrading() {
 		return protocol.ResultOK
 	}
-	switch keyIndex := t.trader.FindKey(key); {
+	switch keyIndex := t.trader.FindKey(envelope.Key); {
 	case t.trader.Keys[keyIndex].TradeOnly:
 		return protocol.ResultNotAuthorized
-	case !t.admitNonOrderOperation(kind, keyIndex):
-		return protocol.ResultLimitExceeded
+	case t.admitNonOrderOperation(kind, keyIndex):
+		return protocol.ResultOK
+	case kind <= protocol.OperationRedeem && t.step.Version >= protocol.Rules6:
+		// limit_exceeded would tell the sender of a retry that its movement ID is unused.
+		decoded := operation.decode(envelope.Body)
+		return cmp.Or(t.checkMovementID(&decoded), protocol.ResultLimitExceeded)
 	}
-	return protocol.ResultOK
+	return protocol.ResultLimitExceeded
 }
 
 // applyOtherOperation applies an operation that preparation has only checked for its structure.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -44,6 +45,9 @@ func (m *Model) applyEnvelopes(t *trader) {
 				outcome.Results[index] = protocol.ResultNotAuthorized
 			case m.exceedsBatchLimit(t, operation.Kind, keyIndex):
 				outcome.Results[index] = protocol.ResultLimitExceeded
+				if m.hasRules6() && operation.MovementID != 0 {
+					outcome.Results[index] = cmp.Or(t.movementIDs.checkID(operation, m.timeMS), protocol.ResultLimitExceeded)
+				}
 			case operation.Kind == protocol.OperationSessionRequest:
 				end := index + 1 + operation.GuardedCount
 				m.applyRequest(t, t.keys[keyIndex].Scope, operations[index:end], outcome.Results[index:end])

@@ -53,6 +53,8 @@ func (m *Model) isOutsideScope(t *trader, scope *protocol.KeyScope, operation *p
 		if kind == protocol.OperationAmendOrder {
 			request, _ = m.reviseOrder(target, operation.Revision)
 		}
+	case kind == protocol.OperationPlaceUniqueOrder && m.hasRules6() && t.uniqueOrders.firstBatches[request.ClientOrderID] != 0:
+		return !coversOrders(scope, &request.Account, &request.Instrument)
 	case !kind.OpensOrder():
 		account, instrument := &operation.Account, &operation.Instrument
 		if !operation.FilterByAccount || scope.LastAccount-scope.FirstAccount == maxAccountCount-1 {
