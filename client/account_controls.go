@@ -40,9 +40,10 @@ func NewSetAccountStatus(account AccountID, flag AccountFlag, enabled bool) Oper
 }
 
 // NewBlockAccount is the kill switch of one of the trader's accounts. It cancels the account's orders before this batch's
-// auction, and refuses its orders from the next batch on, under any key. It needs a full key.
+// auction, and refuses its orders from the next batch on, under any key. Under rules 5, the orders close before the next
+// batch's auction instead. It is one operation, which no other key's use of the quota can refuse. It needs a full key.
 func NewBlockAccount(account AccountID) []Operation {
-	return []Operation{NewSetAccountStatus(account, AccountBlocked, true), NewCancelAll(OrderFilter{Account: &account})}
+	return []Operation{NewSetAccountStatus(account, AccountBlocked, true)}
 }
 
 // NewSetHolder adds account to the allowlist of the restricted asset, or removes it. Only the issuer may send it.

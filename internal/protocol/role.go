@@ -102,6 +102,18 @@ func (t *RoleTable) HasRole(trader TraderID, role Role) bool {
 	return slices.Contains(t[role].Traders, trader)
 }
 
+// HasAnyRole reports whether trader holds a role.
+func (t *RoleTable) HasAnyRole(trader TraderID) bool {
+	return slices.ContainsFunc(t[:], func(holders RoleHolders) bool { return slices.Contains(holders.Traders, trader) })
+}
+
+// IsApprover reports whether trader holds a role that needs several approvals.
+func (t *RoleTable) IsApprover(trader TraderID) bool {
+	return slices.ContainsFunc(t[:], func(holders RoleHolders) bool {
+		return holders.Threshold > 1 && slices.Contains(holders.Traders, trader)
+	})
+}
+
 // ApplyChange returns the table after a successful OperationSetRole or OperationSetThreshold.
 func (t *RoleTable) ApplyChange(operation *Operation) *RoleTable {
 	changed := *t

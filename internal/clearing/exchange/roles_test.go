@@ -32,8 +32,8 @@ func setHalt(isHalted bool) protocol.Operation {
 }
 
 // newRoleHarness gives role to the traders 1 to 3 alone, of which two must approve.
-func newRoleHarness(t *testing.T, role protocol.Role) *harness {
-	h := newHarness(t)
+func newRoleHarness(t *testing.T, role protocol.Role, adjustments ...func(*protocol.Genesis)) *harness {
+	h := newHarness(t, adjustments...)
 	changes := buildProposal(batchIntervalMS+1, setRole(1, role, true), setRole(2, role, true), setRole(3, role, true), setRole(0, role, false), setThreshold(role, 2))
 	h.expectResults("ok ok ok ok ok ok", 0, changes...)
 	return h
@@ -118,7 +118,7 @@ func TestHolderHasALimitedNumberOfApprovals(t *testing.T) {
 }
 
 func TestProposalBeyondTheLimitOfABatchRunsNoOperation(t *testing.T) {
-	h := newRoleHarness(t, protocol.RoleOperations)
+	h := newRoleHarness(t, protocol.RoleOperations, useRules(protocol.Rules5))
 	h.expectResults("ok ok", 0, setThreshold(protocol.RoleOperations, 1), setLimit(1, protocol.LimitHistoryRate, 1))
 	h.expectResults(strings.TrimSpace(strings.Repeat("limit_exceeded ", 5)), 1, buildProposal(hourMS, setHalt(true), setHalt(true), setHalt(true), setHalt(true))...)
 	require.False(t, h.exchange.batch.Instruments[0].IsHalted)

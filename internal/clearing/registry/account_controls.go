@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"fmt"
+
 	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/state"
 	"kiwara.example/kiwara/internal/clearing/trading"
@@ -43,6 +45,9 @@ func (r *registry) setAccountStatus(operation *trading.RegistryOperation) protoc
 	case *flag == operation.Enabled:
 		return protocol.ResultOK
 	case isBlock && operation.Enabled && controls.CountBlocked() >= protocol.MaxBlockedAccounts:
+		if r.Version >= protocol.Rules6 {
+			panic(fmt.Sprintf("step 1 closed the orders of account %d, whose block exceeds the limit", account))
+		}
 		return protocol.ResultLimitExceeded
 	case operation.Enabled:
 		r.NextBarredAccounts = append(r.NextBarredAccounts, protocol.Holder{Account: account, Asset: state.AnyAsset})

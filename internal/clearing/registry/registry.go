@@ -78,6 +78,7 @@ func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 	r.applyKeyReplacements()
 	if r.IsAmended() {
 		r.applyAmendedLimits()
+		r.startApproverQuotas()
 	}
 	r.publishPhases()
 	r.recordSettings()

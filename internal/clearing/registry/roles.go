@@ -131,9 +131,11 @@ func (r *registry) recordAction(action *protocol.AdminAction) {
 	}
 	registrations := r.getRegistrations(r.Administrator)
 	registrations.Records = action.Append(append(registrations.Records, byte(protocol.RecordAdminAction)))
+	previous := r.Roles
 	r.ApplyAdminAction(action)
 	if action.ChangesRoles() {
 		r.approvalCounts = nil
+		r.updateHolderQuotas(previous, action.Operation.Role)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	volumeRateMultiple = 8192
 	// Padding gives an envelope at most paddedSlotsPerOperation slots for each operation. More count as failed operations.
 	paddedSlotsPerOperation = 2
+	// MinApproverQuotaSlots holds the largest envelope, so that no quota refuses a proposal from rules 6 on.
+	MinApproverQuotaSlots = protocol.MaxBodyBytesPerSlot << protocol.MaxSizeClass / protocol.ShortSlotBytes
 
 	// Under rules 2, a trader may open RestingRateMultiple times its history rate of resting orders in one batch, less the
 	// growth of its open orders beyond GrowthRateMultiple times that rate per batch.
@@ -76,6 +78,9 @@ func (b *Batch) GetQuota(id protocol.TraderID) uint32 {
 	quota := min(b.GetLimit(id, protocol.LimitQuotaSlots), int(cmp.Or(trader.ReducedQuotaSlots, protocol.MaxLimitValue)))
 	if trader.IsThrottled {
 		quota = min(quota, b.GetLimit(id, protocol.LimitHistoryRate))
+	}
+	if quota < MinApproverQuotaSlots && b.Version >= protocol.Rules6 && b.Roles.IsApprover(id) {
+		return MinApproverQuotaSlots
 	}
 	return uint32(quota)
 }

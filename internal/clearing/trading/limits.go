@@ -16,8 +16,9 @@ type batchUsage struct {
 	changingKeys uint64
 	// restingAllowance is the number of resting orders that it may still open.
 	restingAllowance int64
-	// movements is nil before the first one.
+	// movements and blocks are nil before the first one.
 	movements *movementUsage
+	blocks    *blockUsage
 	// newIDs maps the IDs that the batch has used to their portfolio.UsedID.Value. They join the trader's logs at the commit.
 	newIDs [portfolio.IDKindCount]map[uint64]uint64
 	// ownsSessions is set once the trader's sessions are a copy, which no rollback or snapshot shares.

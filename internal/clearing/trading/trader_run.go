@@ -153,7 +153,7 @@ func (t *traderRun) checkOtherOperation(operation *preparedOperation, envelope *
 	switch keyIndex := t.trader.FindKey(envelope.Key); {
 	case t.trader.Keys[keyIndex].TradeOnly:
 		return protocol.ResultNotAuthorized
-	case t.admitNonOrderOperation(kind, keyIndex):
+	case t.isSafetyControl(operation, envelope.Body), t.admitNonOrderOperation(kind, keyIndex):
 		return protocol.ResultOK
 	case kind <= protocol.OperationRedeem && t.step.Version >= protocol.Rules6:
 		// limit_exceeded would tell the sender of a retry that its movement ID is unused.
@@ -178,6 +178,11 @@ func (t *traderRun) applyOtherOperation(operation *protocol.Operation, outcome *
 		return t.countOrderResult(t.openSession(operation.SessionID, operation.Generation))
 	case kind <= protocol.OperationRedeem:
 		return t.moveAsset(operation)
+	case operation.Flag == protocol.AccountBlocked && t.step.Version >= protocol.Rules6:
+		code := t.decideBlock(operation.Account, operation.Enabled)
+		if code != protocol.ResultOK {
+			return code
+		}
 	}
 	// Step 4 overwrites the result.
 	effects := t.useEffects()

@@ -68,7 +68,7 @@ const narrowSlotBytes = 24
 // selectLength returns the size class and the padded length for envelope, which has its unpadded ciphertext.
 func (p Padding) selectLength(envelope *protocol.Envelope) (sizeClass uint8, byteCount int) {
 	sizeClass = envelope.SizeClass
-	// Only size class 0 is exempt from the quota, so it must not be raised.
+	// Size class 0 is exempt from the quota under every rules version from 4, so it must not be raised.
 	if p == WidePadding || sizeClass == 0 || envelope.SlotBytes > protocol.ShortSlotBytes {
 		return sizeClass, envelope.QuotaSlots() * protocol.ShortSlotBytes
 	}

@@ -213,14 +213,18 @@ func (c *Checker) decideVerdicts(envelopes []*history.Envelope, converted []prot
 		return a.ID.Compare(b.ID)
 	})
 	freeSlots := c.model.QuotaSlots(envelopes[0].Trader)
-	var admittedKeys []protocol.PublicKey
+	var admittedKeys, exemptedKeys []protocol.PublicKey
 	for index, envelope := range envelopes {
 		isFirstOfKey := !slices.Contains(admittedKeys, envelope.Key)
-		isExempt := isFirstOfKey && envelope.SizeClass == 0 && c.network.RulesAt(envelope.Batch) >= protocol.Rules4
+		rules := c.network.RulesAt(envelope.Batch)
+		isExempt := isFirstOfKey && envelope.SizeClass == 0 && (rules == protocol.Rules4 || rules == protocol.Rules5)
 		slots := (max(int(envelope.SlotBytes), protocol.ShortSlotBytes)<<envelope.SizeClass + protocol.ShortSlotBytes - 1) / protocol.ShortSlotBytes
 		switch {
 		case !c.nonces[envelope.Trader].claimNonce(envelope):
 			expected[index] = protocol.VerdictNonceReused
+		case slots > freeSlots && rules >= protocol.Rules6 && envelope.SizeClass <= 1 && !slices.Contains(exemptedKeys, envelope.Key):
+			expected[index] = protocol.VerdictAdmitted
+			exemptedKeys = append(exemptedKeys, envelope.Key)
 		case slots > freeSlots && !isExempt:
 			expected[index] = protocol.VerdictOverQuota
 		default:

@@ -119,15 +119,18 @@ func (r *recorder) drawEnvelopes() []history.Envelope {
 		}
 	}
 	var envelopes []history.Envelope
-	hasRules4 := r.network.RulesAt(uint64(len(r.segments)+1)) >= protocol.Rules4
+	rules := r.network.RulesAt(uint64(len(r.segments) + 1))
 	for trader := range protocol.TraderID(protocoltest.TraderCount) {
 		freeSlots := cmp.Or(r.quotas[trader], int(r.network.Parameters.TraderQuotaSlots))
-		admittedKeys := map[protocol.PublicKey]bool{}
+		admittedKeys, exemptedKeys := map[protocol.PublicKey]bool{}, map[protocol.PublicKey]bool{}
 		for range r.source.Random.IntN(4) {
 			envelope := r.drawEnvelope(trader)
-			if slots := 1 << envelope.SizeClass; slots > freeSlots && (!hasRules4 || slots > 1 || admittedKeys[envelope.Key]) {
+			switch slots := 1 << envelope.SizeClass; {
+			case slots > freeSlots && rules >= protocol.Rules6 && slots <= 2 && !exemptedKeys[envelope.Key]:
+				exemptedKeys[envelope.Key] = true
+			case slots > freeSlots && (rules < protocol.Rules4 || rules >= protocol.Rules6 || slots > 1 || admittedKeys[envelope.Key]):
 				envelope.Status = protocol.OutcomeOverQuota
-			} else {
+			default:
 				freeSlots -= slots
 				admittedKeys[envelope.Key] = true
 			}

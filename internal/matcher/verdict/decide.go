@@ -203,7 +203,7 @@ func (s *State) decideTraders(candidates []candidate) {
 	sortEachTrader(cut, candidates)
 	rules := s.network.RulesAt(s.batch)
 	search := s.nonces.newSearch(s.batch, rules)
-	quota := traderQuota{cut: cut, hasKeyReserve: rules >= protocol.Rules4}
+	quota := traderQuota{cut: cut, rules: rules}
 	var traderStart int
 	// first is the first copy of the previous envelope, and claimant that of the last one that was not overtaken.
 	var first, claimant *candidate

@@ -55,3 +55,19 @@ func TestEveryQuotaAdmitsAKeyOperation(t *testing.T) {
 		require.Equal(t, newVerdicts(lag+1, expected), cut.BuildNotice(0, nil).Verdicts, "rules %d", rules)
 	}
 }
+
+func TestEachKeyHasOneSmallEnvelopeBeyondTheQuota(t *testing.T) {
+	var envelopes []protocol.Envelope
+	for nonce, sent := range []struct {
+		keyIndex  int
+		sizeClass uint8
+	}{{1, 2}, {2, 2}, {1, 0}, {1, 0}, {2, 1}, {2, 0}, {3, 0}} {
+		envelopes = append(envelopes, sealEnvelope(protocol.Reveal{Trader: 1, Nonce: uint64(nonce)}, sent.keyIndex, lag+1, sent.sizeClass))
+	}
+	for rules, expected := range map[protocol.RulesVersion][]protocol.VerdictCode{
+		protocol.Rules5: {admitted, overQuota, overQuota, overQuota, overQuota, admitted, admitted},
+		protocol.Rules6: {admitted, overQuota, admitted, overQuota, admitted, overQuota, admitted},
+	} {
+		require.Equal(t, newVerdicts(lag+1, expected...), getVerdicts(newStateWithQuota(rules, 4), envelopes...), "rules %d", rules)
+	}
+}

@@ -11,8 +11,9 @@
 //     a ClientID other than 0. This copy leaves no trace either.
 //  4. nonce_reused, if an unexpired envelope of an earlier batch, or one with a
 //     lower ID in this batch, has the same trader and nonce.
-//  5. over_quota, if its slots exceed what the trader's lower nonces left. From rules 4, an envelope
-//     of size class 0 is exempt if no lower nonce of its key was admitted in this batch.
+//  5. over_quota, if its slots exceed what the trader's lower nonces left. Under rules 4 and 5, an envelope
+//     of size class 0 is exempt if no lower nonce of its key was admitted in this batch. From rules 6, each key's
+//     first such envelope of size class 0 or 1 is exempt, and uses no quota.
 //  6. admitted.
 //
 // Keys and quotas are those after the result of batch N - MaxUnsettledBatches.

@@ -278,13 +278,11 @@ function isRestrictedAsset(operation: Operation): boolean {
 
 /**
  * Returns the kill switch of one of the trader's accounts. It cancels the account's orders before this batch's auction,
- * and refuses its orders from the next batch on, under any key. It needs a full key.
+ * and refuses its orders from the next batch on, under any key. Under rules 5, the orders close before the next batch's
+ * auction instead. It is one operation, which no other key's use of the quota can refuse. It needs a full key.
  */
 export function buildAccountBlock(account: Integer): Operation[] {
-  return [
-    { kind: "setAccountStatus", account, flag: "blocked", enabled: true },
-    { kind: "cancelAll", account },
-  ];
+  return [{ kind: "setAccountStatus", account, flag: "blocked", enabled: true }];
 }
 
 function getMinRules(operation: Operation): number {

@@ -43,7 +43,7 @@ func (m *Model) applyEnvelopes(t *trader) {
 			switch operation := &operations[index]; {
 			case t.keys[keyIndex].TradeOnly && !operation.Kind.IsTrading():
 				outcome.Results[index] = protocol.ResultNotAuthorized
-			case m.exceedsBatchLimit(t, operation.Kind, keyIndex):
+			case !m.isSafetyControl(t, operation) && m.exceedsBatchLimit(t, operation.Kind, keyIndex):
 				outcome.Results[index] = protocol.ResultLimitExceeded
 				if m.hasRules6() && operation.MovementID != 0 {
 					outcome.Results[index] = cmp.Or(t.movementIDs.checkID(operation, m.timeMS), protocol.ResultLimitExceeded)
@@ -52,6 +52,8 @@ func (m *Model) applyEnvelopes(t *trader) {
 				end := index + 1 + operation.GuardedCount
 				m.applyRequest(t, t.keys[keyIndex].Scope, operations[index:end], outcome.Results[index:end])
 				index = end - 1
+			case operation.Flag == protocol.AccountBlocked && m.hasRules6():
+				outcome.Results[index] = m.startBlock(t, registration{*operation, outcome, index})
 			case operation.Kind >= protocol.OperationCreateAccount && !operation.Kind.IsTrading():
 				t.registrations = append(t.registrations, registration{*operation, outcome, index})
 			default:

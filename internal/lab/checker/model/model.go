@@ -92,6 +92,8 @@ type traderBatch struct {
 	changedBalances []*balance
 	// closures holds the trader's part of the previous batch's controlsBatch.closures.
 	closures []balanceKey
+	// nextBlocked has the trader's blocked accounts after its operations so far, or is nil.
+	nextBlocked map[protocol.AccountID]bool
 	// isSerial is set if the trader sends a movement, which reads the balances of another trader.
 	isSerial bool
 
@@ -216,6 +218,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	}
 	m.applyKeyReplacements()
 	m.applyDefaultQuota()
+	m.updateApproverQuotas()
 	affected := m.listActiveTraders()
 	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
 	m.countChangedBalances(affected)

@@ -151,6 +151,7 @@ func (m *Model) setRole(r *registration) protocol.ResultCode {
 
 func (m *Model) removeHolder(lost protocol.Role, holder protocol.TraderID) {
 	delete(m.roles[lost].holders, holder)
+	m.updateQuota(m.traders[holder])
 	for _, p := range m.proposals {
 		if p.role == lost && !p.isExecuted {
 			delete(p.approvers, holder)

@@ -46,6 +46,9 @@ func (m *Model) computeQuota(t *trader) uint32 {
 	if t.limits.isThrottled {
 		slots = min(slots, uint32(m.getLimit(t, protocol.LimitHistoryRate)))
 	}
+	if slots < 3072 && m.isApprover(t) {
+		return 3072
+	}
 	return slots
 }
 
@@ -93,6 +96,7 @@ func (m *Model) applyWithholdingRule(t *trader) {
 		charge.QuotaSlots = uint32(max(1, min(int64(charge.QuotaSlots), slots)/2))
 		t.withholding.reduction = quotaChange{m.batch, charge.QuotaSlots}
 		m.updateQuota(t)
+		charge.QuotaSlots = m.computeQuota(t)
 	}
 	t.records = charge.Append(t.beginRecord(protocol.RecordWithholdingCharge))
 }
