@@ -19,7 +19,7 @@ type Order struct {
 	Price int64
 	// Quantity is in lots.
 	Quantity int64
-	// ExpiryMS is the end of a GoodTillTime order, in Unix milliseconds.
+	// ExpiryMS is the end of a GoodTillTime order, in Unix milliseconds, unless IsCallExpiry holds.
 	ExpiryMS int64
 }
 

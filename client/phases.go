@@ -45,15 +45,17 @@ func NewSchedulePhase(calendar uint8, start time.Time, phase Phase) Operation {
 	return Operation{Kind: protocol.OperationSchedulePhase, Transition: &PhaseTransition{start.UnixMilli(), calendar, phase}}
 }
 
-// callGraceMS keeps an order open for the batch that ends its call, whose time is a little after the call's end.
-const callGraceMS = 2000
+// IsCallExpiry reports whether expiryMS is that of an order from ExpireAfterCall, and so is no time.
+func IsCallExpiry(expiryMS int64) bool { return protocol.IsCallExpiry(expiryMS) }
 
-// ExpireAfterCall returns order with an expiry 2 s after the end of the call that market is in. A remainder can trade until then.
+// ExpireAfterCall returns order as a call order. It takes part in the auction that ends the call that market is in, whenever
+// that runs, and then expires. It gets ResultInvalidTime if it arrives later.
+// Under rules 5, the client sends it with an expiry one batch interval and 2 s after the call's scheduled end instead.
 func ExpireAfterCall(market *kiwarav1.Market, order Order) (Order, error) {
 	phase := market.GetListing().GetPhase()
 	if phase.GetPhase() != kiwarav1.Phase_PHASE_CALL || phase.EndMs == 0 {
 		return Order{}, fmt.Errorf("the phase of %s is %s as of batch %d, expected a call with an end", market.GetListing().GetSymbol(), Phase(phase.GetPhase()), market.GetBatch())
 	}
-	order.TimeInForce, order.ExpiryMS = GoodTillTime, phase.EndMs+callGraceMS
+	order.TimeInForce, order.ExpiryMS = GoodTillTime, protocol.ComputeCallExpiry(phase.EndMs)
 	return order, nil
 }

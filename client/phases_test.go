@@ -33,7 +33,7 @@ func testCall(t *testing.T, c *testCluster) {
 	c.requirePricingFields(t, exchange, instrument)
 	order, err := client.PriceMarketOrder(market, client.MarketOrder{Instrument: instrument, Side: client.Sell, Quantity: 1, CollarPPM: new(uint32(0))})
 	require.NoError(t, err)
-	require.Equal(t, []int64{market.Indicative.Price, market.Listing.Phase.EndMs + 2000}, []int64{order.Price, order.ExpiryMS})
+	require.Equal(t, []int64{market.Indicative.Price, 200_000_000_000_000 + market.Listing.Phase.EndMs}, []int64{order.Price, order.ExpiryMS})
 	order, err = client.PriceMarketOrder(market, client.MarketOrder{Instrument: instrument, Side: client.Buy, Quantity: 1, CollarPPM: new(uint32(0))})
 	require.NoError(t, err)
 	require.EqualValues(t, 1100, order.Price, "the indicative price %d is above the band", market.Indicative.Price)

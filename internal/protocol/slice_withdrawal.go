@@ -9,7 +9,7 @@ type Withdrawal struct {
 	// Account and Instrument are 0 without their filter.
 	Account    AccountID
 	Instrument InstrumentID
-	// IsExpiry filters by an expiry at or before the batch time.
+	// IsExpiry filters by an expiry at or before the batch time. With FilterByInstrument, it selects the call orders instead.
 	IsExpiry bool
 }
 

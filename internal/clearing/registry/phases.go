@@ -13,6 +13,7 @@ func (r *registry) endCalls() {
 		if end.IsOfficialClose {
 			settings.ClosePrice, settings.CloseBatch = end.Price, r.Header.Batch
 		}
+		delete(r.PreviousCallEndsMS, id)
 		settings.MarketPhase, r.hasStalePhases = protocol.MarketPhase{}, true
 		r.instrumentRecords[id] = end.Append(append(r.instrumentRecords[id], byte(protocol.RecordCallEnded)))
 	}

@@ -4,6 +4,7 @@ package rules
 
 import (
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/routing"
@@ -86,6 +87,10 @@ func (b *Batch) Finish() {
 	copy(b.Bands, b.NextBands)
 	slices.SortFunc(b.NextBarredAccounts, protocol.CompareHolders)
 	b.BarredAccounts = slices.Compact(b.NextBarredAccounts)
+	b.EndedCalls = nil
+	if b.Version >= protocol.Rules6 && len(b.CallEnds) > 0 {
+		b.EndedCalls = slices.Sorted(maps.Keys(b.CallEnds))
+	}
 	b.LastHeader, b.LastClearedRules, b.Running = b.Header, 0, Running{}
 	b.CompactSparseStores()
 	b.FreeIdleEmptyHoldings()

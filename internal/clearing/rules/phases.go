@@ -39,6 +39,9 @@ func (b *Batch) UpdatePhases(handleDueCall func(protocol.InstrumentID)) (changed
 		if settings.CallUntilMS > timeMS {
 			b.nextPhaseCheckMS = min(b.nextPhaseCheckMS, settings.CallUntilMS)
 		}
+		if b.Version >= protocol.Rules6 && settings.Phase == protocol.PhaseCall && phase.PhaseEndMS != settings.PhaseEndMS {
+			b.PreviousCallEndsMS[id] = settings.PhaseEndMS
+		}
 		if phase != settings.MarketPhase {
 			b.Instruments[id].Settings, changed = new(*settings), append(changed, id)
 			b.Instruments[id].Settings.MarketPhase = phase

@@ -11,11 +11,12 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// The snapshot versions. Version 2 adds the state of rules 2, and version 3 that of rules 5, each part directly after what it extends.
+// The snapshot versions. Versions 2, 3 and 4 add the state of rules 2, 5 and 6, each part directly after what it extends.
 const (
 	rules1SnapshotVersion = 1
 	rules2SnapshotVersion = 2
-	snapshotVersion       = 3
+	rules5SnapshotVersion = 3
+	snapshotVersion       = 4
 )
 
 // lastClearedRulesTag and state.State.LastClearedRules precede the version, unless that field is 0. The tag differs from every version.
@@ -34,6 +35,8 @@ func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
 		return rules1SnapshotVersion
 	case rules < protocol.Rules5:
 		return rules2SnapshotVersion
+	case rules == protocol.Rules5:
+		return rules5SnapshotVersion
 	}
 	return snapshotVersion
 }
@@ -56,6 +59,9 @@ func (s *Snapshot) appendMarkets(buffer []byte) []byte {
 	}
 	if s.version > rules2SnapshotVersion {
 		buffer = s.calendars.Append(buffer)
+	}
+	if s.version > rules5SnapshotVersion {
+		buffer = s.appendCalls(buffer)
 	}
 	return buffer
 }

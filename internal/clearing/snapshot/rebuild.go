@@ -69,7 +69,8 @@ func (r *Rebuilder) setLastHeader(header protocol.ResultHeader) {
 	current, network := r.current, r.current.Network
 	lastRules, nextRules := current.GetLastRules(), network.RulesAt(header.Batch)
 	current.LastHeader, current.LastClearedRules = header, 0
-	current.BarredAccounts = nil // The batch after Finish closes every order.
+	current.BarredAccounts, current.EndedCalls = nil, nil // The batch after Finish closes every order.
+	clear(current.PreviousCallEndsMS)
 	if network.FindRecovery(header.Batch) != nil && nextRules >= protocol.Rules3 && lastRules < nextRules {
 		current.LastClearedRules = lastRules
 	}

@@ -43,6 +43,9 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 	version := r.decoder.VersionUpTo(snapshotVersion)
 	r.hasRules2State, r.hasRules5State = version > rules1SnapshotVersion, version > rules2SnapshotVersion
 	r.readMarkets()
+	if version > rules5SnapshotVersion {
+		r.readCalls()
+	}
 	if r.hasRules5State {
 		r.readRoles()
 		r.BarredAccounts = codec.ReadList(r.decoder, protocol.ReadHolder)

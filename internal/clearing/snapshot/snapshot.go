@@ -3,6 +3,7 @@ package snapshot
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,9 @@ type Snapshot struct {
 	roles             *protocol.RoleTable
 	proposals         state.Proposals
 	barredAccounts    []protocol.Holder
+
+	endedCalls         []protocol.InstrumentID
+	previousCallEndsMS map[protocol.InstrumentID]int64
 
 	// liveTraders belongs to the State. An element is unchanged until it has been copied to pages.
 	liveTraders []portfolio.Trader
@@ -79,6 +83,7 @@ func Take(current *state.State) *Snapshot {
 		defaultQuotaSlots: current.Network.Parameters.TraderQuotaSlots, bands: slices.Clone(current.Bands), calendars: slices.Clone(current.Calendars),
 		rules: current.GetLastRules(), lastClearedRules: current.LastClearedRules,
 		administrator: current.Administrator, roles: current.Roles, proposals: copyProposals(current), barredAccounts: current.BarredAccounts,
+		endedCalls: current.EndedCalls, previousCallEndsMS: maps.Clone(current.PreviousCallEndsMS),
 		liveTraders: current.Traders, pages: make([]atomic.Pointer[snapshotPage], len(current.Traders)/snapshotPageTraders+1),
 	}
 	for id := range current.Books {

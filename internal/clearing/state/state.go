@@ -59,6 +59,11 @@ type State struct {
 	// BarredAccounts has the accounts whose orders the next batch closes, each with the base asset of those markets or AnyAsset.
 	// It is in the order of protocol.CompareHolders, and is replaced instead of modified.
 	BarredAccounts []protocol.Holder
+	// EndedCalls has, from rules 6, the instruments whose call the last batch ended. The next one closes their call orders.
+	// It is increasing, and is replaced instead of modified.
+	EndedCalls []protocol.InstrumentID
+	// PreviousCallEndsMS has, from rules 6, the end of each running call before its latest move, which orders in flight may name.
+	PreviousCallEndsMS map[protocol.InstrumentID]int64
 	// ReservesFullFee is set if reservations ignore the orders' fee credits, as rules 2 require.
 	ReservesFullFee bool
 	// PendingCopies preserve earlier states. The traders point to this field, so a State must not be copied.
@@ -106,6 +111,7 @@ func NewEmpty(genesis *protocol.Genesis, network *protocol.Network, hashSeed uin
 
 		TradersByRegistrationKey: map[protocol.PublicKey]protocol.TraderID{},
 		KeyReplacementTimesMS:    map[protocol.TraderID]int64{},
+		PreviousCallEndsMS:       map[protocol.InstrumentID]int64{},
 		ProvisionedTraders:       map[protocol.TraderID]struct{}{genesis.Administrator: {}},
 
 		Roles:     protocol.NewRoleTable(genesis.Administrator),

@@ -62,6 +62,8 @@ func (t *traderRun) checkOrder(operation *preparedOperation, replaced *portfolio
 		openCount--
 	}
 	switch id := request.ClientOrderID; {
+	case protocol.IsCallExpiry(request.ExpiryMS) && t.missesItsCall(request, replaced):
+		return protocol.ResultInvalidTime
 	case (replaced == nil || replaced.ClientOrderID != id) && ((operation.hasConflict && orders.Find(id) != 0) || t.findNewOrder(id) != 0):
 		return protocol.ResultDuplicateOrderID
 	case (replaced == nil || t.step.Version >= protocol.Rules4) && openCount >= t.step.GetLimit(t.id, protocol.LimitOpenOrders),

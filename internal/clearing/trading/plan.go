@@ -124,21 +124,26 @@ func (s *Step) planDelistings() {
 	s.delistings = nil
 	for id := range protocol.InstrumentID(len(s.Instruments)) {
 		if s.Instruments[id].Settings.Delisted && s.Books[id].CountOrders() > 0 {
-			s.planDelisting(id)
+			s.delistings = s.planBookVisit(s.delistings, id)
 		}
 	}
 }
 
-func (s *Step) planDelisting(id protocol.InstrumentID) {
-	if s.delistings == nil {
-		s.delistings = map[protocol.TraderID][]protocol.InstrumentID{}
+// instrumentsByTrader lists books in which each trader has orders that step 1 must visit.
+type instrumentsByTrader map[protocol.TraderID][]protocol.InstrumentID
+
+// planBookVisit makes participants of the traders with orders in the book of id, and adds id to their visits, which may be nil.
+func (s *Step) planBookVisit(visits instrumentsByTrader, id protocol.InstrumentID) instrumentsByTrader {
+	if visits == nil {
+		visits = instrumentsByTrader{}
 	}
 	entries := &s.Books[id].Entries
 	for index := range uint32(entries.GetLength()) {
 		entry := entries.At(index)
-		if planned := s.delistings[entry.Trader]; entry.Remaining > 0 && (planned == nil || planned[len(planned)-1] != id) {
-			s.delistings[entry.Trader] = append(planned, id)
+		if planned := visits[entry.Trader]; entry.Remaining > 0 && (planned == nil || planned[len(planned)-1] != id) {
+			visits[entry.Trader] = append(planned, id)
 			s.DueTimes.SetTime(entry.Trader, 0)
 		}
 	}
+	return visits
 }

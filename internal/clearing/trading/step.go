@@ -25,7 +25,9 @@ type Step struct {
 	// revealStates holds the state of each envelope when the step last ran for its trader.
 	revealStates []revealState
 	// delistings has, for each trader, the delisted instruments in whose books it still has orders.
-	delistings map[protocol.TraderID][]protocol.InstrumentID
+	delistings instrumentsByTrader
+	// endedCalls is the same for State.EndedCalls.
+	endedCalls instrumentsByTrader
 	// barredFilters selects, for each trader, the orders of State.BarredAccounts.
 	barredFilters map[protocol.TraderID][]portfolio.OrderFilter
 
@@ -42,6 +44,7 @@ type Step struct {
 func (s *Step) Plan() {
 	s.revealStates = container.ResizeZeroed(s.revealStates, len(s.Input.Envelopes))
 	s.planTraderTasks()
+	s.planEndedCalls()
 	s.planDelistings()
 	s.planBarredAccounts()
 }

@@ -53,6 +53,7 @@ func (t *traderRun) applyTrader(p *Participant) {
 	firstClosed, firstClosure := len(t.closedOrders), len(t.ClosureRecords)
 
 	t.expireOrders()
+	t.expireCallOrders()
 	t.closeBarredOrders()
 	if len(envelopes) > 0 {
 		t.applyEnvelopes(envelopes)

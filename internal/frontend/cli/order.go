@@ -41,7 +41,7 @@ type placeCommand struct {
 	ID        *uint64           `placeholder:"ID" help:"The client order ID. Default: a random ID."`
 	OneBatch  bool              `xor:"expiry" help:"Take part in one auction only. Default: good till cancelled."`
 	ExpiresIn *time.Duration    `xor:"expiry" placeholder:"DURATION" help:"Expire after this long, such as 90s."`
-	CallOnly  bool              `xor:"expiry" help:"Take part in the auction that ends the market's current call, and expire 2s later."`
+	CallOnly  bool              `xor:"expiry" help:"Take part in the auction that ends the market's current call, and then expire."`
 	openingFlags
 }
 

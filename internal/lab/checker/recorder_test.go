@@ -21,15 +21,15 @@ const batchInterval = 200 * time.Millisecond
 // recorder produces the history that one connection would see of the production
 // clearing code. It keeps balances and quotas from that code's output.
 type recorder struct {
-	t                        testing.TB
-	genesis                  *protocol.Genesis
-	network                  *protocol.Network
-	exchange                 *exchange.Exchange
-	source                   protocoltest.OperationSource
-	drawsRules2, drawsRules5 bool
-	drawsAdministration      bool
-	drawsAccountControls     bool
-	nonce                    uint64
+	t                                    testing.TB
+	genesis                              *protocol.Genesis
+	network                              *protocol.Network
+	exchange                             *exchange.Exchange
+	source                               protocoltest.OperationSource
+	drawsRules2, drawsRules5, drawsCalls bool
+	drawsAdministration                  bool
+	drawsAccountControls                 bool
+	nonce                                uint64
 	// timeOffset is added to the time of the following batches.
 	timeOffset time.Duration
 	// segments has one entry per batch.
@@ -163,6 +163,9 @@ func (r *recorder) drawEnvelope(trader protocol.TraderID) history.Envelope {
 		if random.IntN(8) > 0 {
 			operations[index] = r.source.DrawAccountControl(trader, r.nextBatchTime().Milliseconds())
 		}
+	}
+	if r.drawsCalls && random.IntN(3) == 0 {
+		operations = r.source.DrawCallOperations(trader, r.nextBatchTime().Milliseconds())
 	}
 	envelope := r.sealEnvelope(trader, operations)
 	if r.drawsRules5 && random.IntN(4) == 0 { // The key often has a scope.

@@ -67,7 +67,7 @@ func TestBackpressureDoesNotStrandNotarizedCuts(t *testing.T) {
 func TestCopiesOfAnEnvelopeGetItsFirstVerdict(t *testing.T) {
 	runScript(t, func(p *protocol.Parameters) { p.TraderQuotaSlots = 1 }, func(s *simulation) {
 		s.waitForNextSettlement()
-		admitted, overQuota := s.submitOrder(2, protocol.SideBuy, 1), s.clients[2/tradersPerClient].submit(2, cancelOperation, cancelOperation)
+		admitted, overQuota := s.submitOrder(2, protocol.SideBuy, 1), s.clients[2/tradersPerClient].submit(2, cancelOperation, cancelOperation, cancelOperation)
 		require.Equal(t, clientcore.StatusApplied, s.waitForStatus(admitted))
 		require.Equal(t, clientcore.StatusOverQuota, s.waitForStatus(overQuota))
 		require.Equal(t, overQuota.Verdict, s.forwardCopy(overQuota.Envelope))

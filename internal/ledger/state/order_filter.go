@@ -10,8 +10,10 @@ type orderFilters struct {
 	hasAll, hasExpiry bool
 	accounts          map[protocol.AccountID]bool
 	instruments       map[protocol.InstrumentID]bool
-	positions         map[position]bool
-	sweeps            map[sweptSide]*protocol.Sweep
+	// endedCalls has the instruments whose call orders are withdrawn.
+	endedCalls map[protocol.InstrumentID]bool
+	positions  map[position]bool
+	sweeps     map[sweptSide]*protocol.Sweep
 }
 
 type sweptSide struct {
@@ -27,6 +29,7 @@ type position struct {
 func newOrderFilters() *orderFilters {
 	return &orderFilters{
 		accounts: map[protocol.AccountID]bool{}, instruments: map[protocol.InstrumentID]bool{}, positions: map[position]bool{}, sweeps: map[sweptSide]*protocol.Sweep{},
+		endedCalls: map[protocol.InstrumentID]bool{},
 	}
 }
 
@@ -38,9 +41,11 @@ func (s *orderFilters) addRecord(record *protocol.Record) {
 	}
 }
 
-// addWithdrawal requires that an expiry has no other filter.
+// addWithdrawal requires that an expiry has no account filter.
 func (s *orderFilters) addWithdrawal(withdrawal protocol.Withdrawal) {
 	switch {
+	case withdrawal.IsExpiry && withdrawal.FilterByInstrument:
+		s.endedCalls[withdrawal.Instrument] = true
 	case withdrawal.IsExpiry:
 		s.hasExpiry = true
 	case withdrawal.FilterByAccount && withdrawal.FilterByInstrument:
@@ -57,7 +62,8 @@ func (s *orderFilters) addWithdrawal(withdrawal protocol.Withdrawal) {
 // withdrawsOrder takes a time that does not depend on the number of withdrawals.
 func (s *orderFilters) withdrawsOrder(order *ledgerrpc.OpenOrder, timeMS int64) bool {
 	isExpired := order.TimeInForce == protocol.GoodTillTime && order.ExpiryMS <= timeMS
-	return s.hasAll || (isExpired && s.hasExpiry) || s.instruments[order.Instrument] || s.accounts[order.Account] || s.positions[position{order.Account, order.Instrument}]
+	isCallEnded := protocol.IsCallExpiry(order.ExpiryMS) && s.endedCalls[order.Instrument]
+	return s.hasAll || isCallEnded || (isExpired && s.hasExpiry) || s.instruments[order.Instrument] || s.accounts[order.Account] || s.positions[position{order.Account, order.Instrument}]
 }
 
 func (s *orderFilters) sweepsOrder(order *ledgerrpc.OpenOrder) bool {

@@ -177,6 +177,7 @@ func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...proto
 	if err := c.checkSubmission(trader, operations); err != nil {
 		return nil, 0, err
 	}
+	operations = emulateCallOrders(operations, c.view.network.ParametersAt(c.view.cutBatch+1))
 	envelope, firstIndex, err = c.queue.addOperations(trader, tag, operations)
 	if err == nil {
 		c.finisher.pendingOperationCount += len(operations)

@@ -1,6 +1,7 @@
 export { type Acknowledgment, verifyAcknowledgment } from "./acknowledgment.js";
 export type { Book, BookEvent, BookLevel } from "./book.js";
 export type { Integer } from "./bytes.js";
+export { isCallExpiry } from "./call-order.js";
 export type { Asset, Catalog, Instrument } from "./catalog.js";
 export { Client } from "./client.js";
 export type { Scale } from "./decimal.js";

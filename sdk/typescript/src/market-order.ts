@@ -2,6 +2,7 @@
 
 import { checkProperties } from "./arguments.js";
 import { checkRange, type Integer } from "./bytes.js";
+import { computeCallExpiry } from "./call-order.js";
 import type { Catalog } from "./catalog.js";
 import type { Market } from "./generated/kiwara/v1/queries_pb.js";
 import { type Instrument, Phase, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
@@ -10,8 +11,6 @@ import type { LimitOrder } from "./operations.js";
 const MILLION = 1_000_000n;
 const DEFAULT_COLLAR_PPM = 10_000;
 const MAX_COLLAR_PPM = 900_000;
-/** Keeps an order open for the batch that ends its call, whose time is a little after the call's end. */
-const CALL_GRACE_MS = 2000n;
 
 /** An order at the market's price. One that exceeds the quantity within its collar trades at its worst price. */
 export interface MarketOrderRequest {
@@ -78,14 +77,17 @@ export function priceMarketOrder(
     : { ...order, timeInForce: TimeInForce.ONE_BATCH };
 }
 
-/** Returns the `expiryMs` of an order for the call that `market` is in: 2 s after its end. */
+/**
+ * Returns the `expiryMs` of an order that takes part in the auction that ends the call that `market` is in, whenever that
+ * runs, and then expires. Under rules 5, the client sends a time one batch interval and 2 s after the call's end instead.
+ */
 export function getCallExpiry(market: Market): bigint {
   const { symbol, phase } = getListing(market);
   if (phase?.phase !== Phase.CALL || !phase.endMs) {
     const name = Phase[phase?.phase ?? Phase.CONTINUOUS];
     throw new RangeError(`the phase of ${symbol} is ${name} as of batch ${market.batch}, expected a call with an end`);
   }
-  return phase.endMs + CALL_GRACE_MS;
+  return computeCallExpiry(phase.endMs);
 }
 
 /** Returns the most lots at `price` ticks that reserve at most `notional` units, at the latest fee rate of `market`. */

@@ -2,6 +2,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
 import { type Bundle, BundlePart } from "./bundle.js";
 import { splitHashes } from "./bytes.js";
+import { emulateCallOrders } from "./call-order.js";
 import { allowIgnoring } from "./deferred.js";
 import { rebindEnvelope, SALT_BYTES, type SealedEnvelope, sealEnvelope } from "./envelope.js";
 import type { Signer } from "./key.js";
@@ -90,6 +91,7 @@ export class Outbox implements Channel {
     const operations = submitted.map(copyOperation);
     encodeBody(operations); // An invalid operation must fail its own submission, not the bundle.
     checkRules(operations, this.session.view.parameters.rules_version);
+    emulateCallOrders(operations, this.session.view.parameters);
     return new BundlePart(this.network, this.#queue.addOperations(operations), operations);
   }
 

@@ -138,7 +138,7 @@ test("order types work on a network", async (context) => {
   );
   await client.placeOrder({ ...buy, quantity: "1", price: "103" });
   const inCall = await client.buildMarketOrder({ ...buy, quantity: "1" });
-  assert.deepEqual([inCall.timeInForce, inCall.expiryMs], [TimeInForce.GOOD_TILL_TIME, endMs + 2000n]);
+  assert.deepEqual([inCall.timeInForce, inCall.expiryMs], [TimeInForce.GOOD_TILL_TIME, 200_000_000_000_000n + endMs]);
   // In a call, the limit follows the market's price only up to the band's edge.
   const setReference = (value: bigint) =>
     administrator.execute({ kind: "setMarket", instrument: id, setting: SettingKind.BAND_REFERENCE, value });

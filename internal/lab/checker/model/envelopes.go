@@ -33,6 +33,7 @@ func (m *Model) applyEnvelopes(t *trader) {
 	}
 	m.startRestingAllowance(t)
 	m.expireOrders(t)
+	m.expireCallOrders(t)
 	m.closeBarredOrders(t)
 	m.applyWithholdingRule(t)
 

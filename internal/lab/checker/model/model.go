@@ -32,6 +32,8 @@ type Model struct {
 	calendars   [256]calendar
 	// newestBook is that of the batch's latest listing, or nil.
 	newestBook *book
+	// endedCalls has the instruments whose call orders the latest batch closes.
+	endedCalls []protocol.InstrumentID
 	// hasDelisted is set once any instrument has been delisted.
 	hasDelisted bool
 	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
@@ -259,6 +261,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS) || len(t.withdrawnOrders) > 0 || t.status.Suspended || m.hasDelisted
 	}
 	m.startPhases()
+	m.activateCallOrderOwners()
 	m.beginControls()
 	tag := m.network.Tag(protocol.DomainInput)
 	hasher := sha256.New()

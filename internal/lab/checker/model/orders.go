@@ -123,6 +123,8 @@ func (m *Model) checkOrder(t *trader, request *protocol.Order, replaced *order) 
 	}
 	rank, opposite := rankPrice(request.Side, request.Price), p.ranks[request.Side.Opposite()]
 	switch sameID := t.orders[request.ClientOrderID]; {
+	case m.missesCall(request, replaced):
+		return protocol.ResultInvalidTime
 	case sameID != nil && sameID != replaced:
 		return protocol.ResultDuplicateOrderID
 	case replaced == nil && len(t.orders) >= m.getLimit(t, protocol.LimitOpenOrders),

@@ -16,6 +16,8 @@ type phaseState struct {
 	closeBatch uint64
 	// callEnd is nil unless the latest batch ended a call.
 	callEnd *protocol.CallEnd
+	// publishedEndsMS has the ends that the running call has had, oldest first.
+	publishedEndsMS []int64
 }
 
 func (b *book) isInCall() bool  { return b.phase.Phase == protocol.PhaseCall }
@@ -81,6 +83,7 @@ func (m *Model) updatePhase(b *book) (isCallDue bool) {
 	if b.getPhaseSettings() == (protocol.PhaseSettings{}) {
 		return false
 	}
+	defer m.recordCallEnd(b)
 	steps := m.listSteps(b)
 	if b.isInCall() && steps[0].Phase != protocol.PhaseCall {
 		if b.phase.NextPhase = steps[0].Phase; !m.isDue(b.phase.PhaseEndMS) {
@@ -104,8 +107,11 @@ func (m *Model) startPhases() {
 			m.calendars[index] = steps[1:]
 		}
 	}
-	m.newestBook = nil
+	m.newestBook, m.endedCalls = nil, nil
 	for _, b := range m.books {
+		if b.callEnd != nil && m.network.RulesAt(m.batch-1) >= protocol.Rules6 {
+			m.endedCalls = append(m.endedCalls, b.id)
+		}
 		b.callEnd = nil
 		if m.updatePhase(b) && !b.halted {
 			b.callEnd = &protocol.CallEnd{}
@@ -125,5 +131,5 @@ func (b *book) endCall(m *Model) {
 	if b.callEnd.IsOfficialClose {
 		b.closePrice, b.closeBatch = b.lastPrice, m.batch
 	}
-	b.phase = protocol.MarketPhase{}
+	b.phase, b.publishedEndsMS = protocol.MarketPhase{}, nil
 }
