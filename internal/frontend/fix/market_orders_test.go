@@ -56,7 +56,7 @@ func checkCallOrders(t *testing.T, initiator *fixtest.Initiator, sdk *client.Cli
 	// The answer to this order shows that the bridge has seen the call's batch.
 	expectReplies(t, initiator, "35=F 11=N 41=B", "11=N 150=4")
 	expectReplies(t, initiator, "35=D 11=O"+buy+"40=2 44=10 59=7", "11=O 150=8")
-	expectReplies(t, initiator, "35=D 11=P"+buy+"40=2 44=10 59=2", "11=P 150=0 59=6 126=22000101-00:00:02.000")
+	expectReplies(t, initiator, "35=D 11=P"+buy+"40=2 44=10 59=2", "11=P 150=0 59=6 126=85370930-19:33:20.000")
 	expectReplies(t, initiator, "35=D 11=Q"+buy+"40=1", "11=Q 150=0 40=1 59=6")
 	expectReplies(t, initiator, "35=D 11=R"+buy+"40=1 59=3", "11=R 150=0 59=3", "11=R 150=4")
 	expectReplies(t, initiator, "35=q 11=S 530=7", "35=r 533=2", "150=4", "150=4")

@@ -64,6 +64,9 @@ func (e orderEvent) applyOperation(m *recordedMessage, record *protocol.Record) 
 		if e.Requests[m.requestID] == nil {
 			e.rebuildRequest(m, new(client.Order(record.Order)))
 		}
+		if o := e.Orders[m.requestID]; o != nil && client.IsCallExpiry(o.ExpiryMS) {
+			o.ExpiryMS = record.Order.ExpiryMS // Under rules 5, the SDK has sent a time instead.
+		}
 		e.applyOpening(m.requestID)
 	case client.RecordOrderClosed:
 		e.applyRecordedCancel(m, e.findOpenVersion(record.Closure.ClientOrderID))
