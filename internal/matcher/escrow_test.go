@@ -336,6 +336,7 @@ func TestOnlyFirstAdmissionsGetShares(t *testing.T) {
 		expected[gateway.commitEnvelope(envelope, reveal)] = code
 	}
 	addOrder(protocol.VerdictAdmitted, 1, func(*protocol.Envelope) {})
+	addOrder(protocol.VerdictAdmitted, 1, func(*protocol.Envelope) {}) // The key's envelope beyond the quota.
 	addOrder(protocol.VerdictOverQuota, 1, func(*protocol.Envelope) {})
 	addOrder(protocol.VerdictUnknownKey, 2, func(*protocol.Envelope) {})
 	addOrder(protocol.VerdictExpired, 1, func(envelope *protocol.Envelope) { envelope.ExpiryBatch = c.settledBatch })
@@ -349,7 +350,7 @@ func TestOnlyFirstAdmissionsGetShares(t *testing.T) {
 		require.Equal(t, code, order.verdict.Code)
 	}
 	require.Equal(t, first.verdict, retry.verdict)
-	require.Equal(t, map[uint64]int{first.verdict.Batch: 2}, shareCounts)
+	require.Equal(t, map[uint64]int{first.verdict.Batch: 3}, shareCounts)
 }
 
 func TestEnvelopeThatMissedTheCutGetsNoShareUntilItsOwn(t *testing.T) {
