@@ -21,15 +21,15 @@ const batchInterval = 200 * time.Millisecond
 // recorder produces the history that one connection would see of the production
 // clearing code. It keeps balances and quotas from that code's output.
 type recorder struct {
-	t                        testing.TB
-	genesis                  *protocol.Genesis
-	network                  *protocol.Network
-	exchange                 *exchange.Exchange
-	source                   protocoltest.OperationSource
-	drawsRules2, drawsRules5 bool
-	drawsAdministration      bool
-	drawsAccountControls     bool
-	nonce                    uint64
+	t                                    testing.TB
+	genesis                              *protocol.Genesis
+	network                              *protocol.Network
+	exchange                             *exchange.Exchange
+	source                               protocoltest.OperationSource
+	drawsRules2, drawsRules5, drawsCalls bool
+	drawsAdministration                  bool
+	drawsAccountControls                 bool
+	nonce                                uint64
 	// timeOffset is added to the time of the following batches.
 	timeOffset time.Duration
 	// segments has one entry per batch.
@@ -119,15 +119,18 @@ func (r *recorder) drawEnvelopes() []history.Envelope {
 		}
 	}
 	var envelopes []history.Envelope
-	hasRules4 := r.network.RulesAt(uint64(len(r.segments)+1)) >= protocol.Rules4
+	rules := r.network.RulesAt(uint64(len(r.segments) + 1))
 	for trader := range protocol.TraderID(protocoltest.TraderCount) {
 		freeSlots := cmp.Or(r.quotas[trader], int(r.network.Parameters.TraderQuotaSlots))
-		admittedKeys := map[protocol.PublicKey]bool{}
+		admittedKeys, exemptedKeys := map[protocol.PublicKey]bool{}, map[protocol.PublicKey]bool{}
 		for range r.source.Random.IntN(4) {
 			envelope := r.drawEnvelope(trader)
-			if slots := 1 << envelope.SizeClass; slots > freeSlots && (!hasRules4 || slots > 1 || admittedKeys[envelope.Key]) {
+			switch slots := 1 << envelope.SizeClass; {
+			case slots > freeSlots && rules >= protocol.Rules6 && slots <= 2 && !exemptedKeys[envelope.Key]:
+				exemptedKeys[envelope.Key] = true
+			case slots > freeSlots && (rules < protocol.Rules4 || rules >= protocol.Rules6 || slots > 1 || admittedKeys[envelope.Key]):
 				envelope.Status = protocol.OutcomeOverQuota
-			} else {
+			default:
 				freeSlots -= slots
 				admittedKeys[envelope.Key] = true
 			}
@@ -160,6 +163,9 @@ func (r *recorder) drawEnvelope(trader protocol.TraderID) history.Envelope {
 		if random.IntN(8) > 0 {
 			operations[index] = r.source.DrawAccountControl(trader, r.nextBatchTime().Milliseconds())
 		}
+	}
+	if r.drawsCalls && random.IntN(3) == 0 {
+		operations = r.source.DrawCallOperations(trader, r.nextBatchTime().Milliseconds())
 	}
 	envelope := r.sealEnvelope(trader, operations)
 	if r.drawsRules5 && random.IntN(4) == 0 { // The key often has a scope.

@@ -32,6 +32,8 @@ type Model struct {
 	calendars   [256]calendar
 	// newestBook is that of the batch's latest listing, or nil.
 	newestBook *book
+	// endedCalls has the instruments whose call orders the latest batch closes.
+	endedCalls []protocol.InstrumentID
 	// hasDelisted is set once any instrument has been delisted.
 	hasDelisted bool
 	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
@@ -92,6 +94,8 @@ type traderBatch struct {
 	changedBalances []*balance
 	// closures holds the trader's part of the previous batch's controlsBatch.closures.
 	closures []balanceKey
+	// nextBlocked has the trader's blocked accounts after its operations so far, or is nil.
+	nextBlocked map[protocol.AccountID]bool
 	// isSerial is set if the trader sends a movement, which reads the balances of another trader.
 	isSerial bool
 
@@ -216,6 +220,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	}
 	m.applyKeyReplacements()
 	m.applyDefaultQuota()
+	m.updateApproverQuotas()
 	affected := m.listActiveTraders()
 	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
 	m.countChangedBalances(affected)
@@ -256,6 +261,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS) || len(t.withdrawnOrders) > 0 || t.status.Suspended || m.hasDelisted
 	}
 	m.startPhases()
+	m.activateCallOrderOwners()
 	m.beginControls()
 	tag := m.network.Tag(protocol.DomainInput)
 	hasher := sha256.New()
