@@ -68,7 +68,7 @@ func (s *scheduledCalendar) runCommand(at, transitions string, dayCount int, hol
 	now, phase := s.advanceTo(at)
 	catalog := &client.Catalog{}
 	if !s.hasNoMarket {
-		catalog.Instruments = []*client.Instrument{{}, {Calendar: 1, Phase: client.Phase(phase.Phase), PhaseEndMS: phase.PhaseEndMS}}
+		catalog.Instruments = []*client.Instrument{{}, {Calendar: 1, Phase: phase.Phase, PhaseEndMS: phase.PhaseEndMS}}
 	}
 	command := scheduleCommand{Calendar: 1, Zone: "America/New_York", Days: dayCount, Holiday: holidays, Transitions: strings.Fields(transitions)}
 	operations, err := command.buildOperations(now, inferCalendarState(catalog, 1, now, now.Add(submissionDelay)))
