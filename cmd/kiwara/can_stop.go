@@ -25,7 +25,7 @@ type canStopCommand struct {
 	Network    string        `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file, with every amendment applied."`
 	Wipe       bool          `help:"Check that the node's data can be deleted too."`
 	Generation *uint32       `placeholder:"N" help:"Check only the process with this key of a ledger node or matcher: 0 is its first key. By default, those of all of its keys."`
-	Archive    []string      `sep:"none" placeholder:"STORE" help:"A store in which to look for the inputs of a matcher's silent or replaced process, besides those of the targets' configurations."`
+	Archive    []string      `sep:"none" placeholder:"STORE" help:"A store in which to look for the inputs of a matcher's silent or replaced process, or for the batches that a ledger node's siblings have pruned, besides those of the targets' configurations."`
 	Wait       time.Duration `default:"2s" help:"How long to repeat a check that fails."`
 	Timeout    time.Duration `default:"3s" help:"How long to wait for a node's response."`
 }
@@ -52,7 +52,7 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	if c.Wipe {
 		verb = "wiped"
 	}
-	if c.Wipe && c.Node.Role == node.RoleMatcher {
+	if c.Wipe && c.Node.Role != node.RoleGateway {
 		if action.Stores, err = c.openStores(network, reports); err != nil {
 			return err
 		}

@@ -66,3 +66,30 @@ func TestPrunedSegmentThatEveryStoreHasLostBlocksNoMove(t *testing.T) {
 	require.Equal(t, []history.Gap{{FirstBatch: 41, Count: 40}}, h.nodes[3].replicas.groups[0].history.ListGaps())
 	require.Empty(t, h.nodes[0].collectDetails().Shards)
 }
+
+func TestFormerVoterIsReleasedOnlyOnceAStoreHasWhatTheVotersHavePruned(t *testing.T) {
+	t.Parallel()
+	h, stores := newThreeNodeHarness(t, 0), []*memorystore.Store{{}, {}}
+	h.archivePolicy = archive.Policy{Stores: []objectstore.Store{stores[0], stores[1]}, IsSequential: true}
+	h.restartLedgers(2)
+	h.archivePolicy.RetainedBatches = 10
+	h.restartLedgers(0, 1)
+	h.settleBatches(180, recoveryTimeout)
+	h.moveShards(0, 1, 3)
+	h.stopLedgers(2)
+	h.settleUntilPromoted()
+	h.RunFor(recoveryTimeout)
+	require.GreaterOrEqual(t, h.nodes[0].collectDetails().PrunedBatch, uint64(80))
+	reader := archive.NewReader(h.Network, &objectstore.Group{Stores: h.archivePolicy.Stores, IsSequential: true})
+	for _, store := range stores {
+		store.Remove("results/0000/000000000041.segment")
+	}
+	require.ErrorContains(t, reader.VerifyBatches(0, ledgerrpc.NewBatchPrefix(80)), "the batches 41 to 80")
+
+	h.archivePolicy.RetainedBatches = 0
+	h.restartLedgers(2)
+	h.settleBatches(5, recoveryTimeout)
+	h.RunFor(recoveryTimeout)
+	require.Empty(t, h.nodes[2].collectDetails().Shards)
+	require.NoError(t, reader.VerifyBatches(0, ledgerrpc.NewBatchPrefix(80)))
+}

@@ -78,6 +78,17 @@ func (g *group) isHeldByVoters(shard int, voting *protocol.Configuration) bool {
 	})
 }
 
+// confirmPrunedBatches reports whether the group has read back from a store each batch of shard that it has, and that a replica
+// in voting has pruned. Otherwise it starts that. isHeldByVoters must hold.
+func (g *group) confirmPrunedBatches(shard int, voting *protocol.Configuration) bool {
+	var pruned ledgerrpc.BatchRanges
+	for _, voter := range voting.Replicas[shard] {
+		pruned = pruned.Add(g.peers.GetInventory(voter).Holdings.ListPruned(shard))
+	}
+	local := ledgerrpc.Holdings{g.describeLog([]int{shard})}.ListLocal(shard)
+	return g.archiver.ConfirmCopies(shard, local.Intersect(pruned))
+}
+
 // releaseShards must be called once per batch interval. It returns an error that wraps node.ErrRetired once the process must exit.
 func (r *replicaSet) releaseShards() error {
 	voting := r.peers.FindVotingConfiguration()
@@ -89,7 +100,7 @@ func (r *replicaSet) releaseShards() error {
 			}
 			// Release 0.4.0 could store a shard again after it had handed it over, which left a hole in its history.
 			hasHole := g.repairer.IsIncomplete(shard) && g.hasEnded(shard, voting.Number)
-			if !hasHole && !g.isHeldByVoters(shard, voting) {
+			if !hasHole && (!g.isHeldByVoters(shard, voting) || !g.confirmPrunedBatches(shard, voting)) {
 				isNeeded = true
 			} else if !isReplaced && g.recovery.Phase() == recovery.Following {
 				r.releaseShard(g, shard)

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Progress is what an Archiver needs to know about its node.
@@ -22,11 +23,13 @@ type Progress struct {
 type Archiver struct {
 	uploaders []*uploader
 	pruner    *pruner
+	handover  handover
 }
 
 // New returns an Archiver, which does nothing if config has no stores.
 func New(config Config) *Archiver {
 	archiver, objects := &Archiver{}, map[int]*objectstore.Object{}
+	archiver.handover = handover{Config: &config, confirmed: map[int]ledgerrpc.BatchRanges{}}
 	for _, store := range config.Stores {
 		archiver.uploaders = append(archiver.uploaders, &uploader{
 			Config: &config, worker: config.newWorker(), store: store, objects: objects, archivedBatches: map[int]uint64{},
@@ -61,9 +64,9 @@ func (a *Archiver) Status() *archiving.Status {
 	if len(a.uploaders) == 0 {
 		return nil
 	}
-	var err error
+	err := a.handover.getError()
 	if a.pruner != nil {
-		err = errors.Join(a.pruner.worker.Err(), a.pruner.skipWorker.Err())
+		err = errors.Join(err, a.pruner.worker.Err(), a.pruner.skipWorker.Err())
 	}
 	archivedBatch := a.uploaders[0].progress.SettledBatch
 	for _, uploader := range a.uploaders {

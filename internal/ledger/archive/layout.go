@@ -19,6 +19,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const summarySegmentCount = min(64, history.MaxIndexOffsets)
@@ -41,6 +42,10 @@ func findSegment(network *protocol.Network, shard int, batch uint64) segmentID {
 }
 
 func (id segmentID) getLastBatch() uint64 { return id.firstBatch + id.batchCount - 1 }
+
+func (id segmentID) listBatches() ledgerrpc.BatchRanges {
+	return ledgerrpc.BatchRanges{{First: id.firstBatch, Last: id.getLastBatch()}}
+}
 
 func (id segmentID) formatName() string {
 	return fmt.Sprintf("results/%04d/%012d.segment", id.shard, id.firstBatch)

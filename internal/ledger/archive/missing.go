@@ -2,12 +2,14 @@ package archive
 
 import (
 	"cmp"
+	"fmt"
 	"path"
 	"slices"
 
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // maxVerifiedShards bounds the segments that ListMissingSegments holds in memory.
@@ -45,6 +47,18 @@ func (r *Reader) listMissingShardSegments(shard int, lastBatch uint64, verifiesC
 		}
 	}
 	return firstBatches, nil
+}
+
+// VerifyBatches reads each segment of shard that has one of batches, and returns an error unless a store has an intact copy.
+func (r *Reader) VerifyBatches(shard int, batches ledgerrpc.BatchRanges) error {
+	for batches != nil {
+		id := findSegment(r.network, shard, batches[0].First)
+		if err := r.verifyAnyCopy(id); err != nil {
+			return fmt.Errorf("no store returns an intact copy of the batches %d to %d: %w", id.firstBatch, id.getLastBatch(), err)
+		}
+		batches = batches.Subtract(id.listBatches())
+	}
+	return nil
 }
 
 func (r *Reader) verifyAnyCopy(id segmentID) error {

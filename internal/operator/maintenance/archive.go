@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // archiveDetails is the part of a matcher's or ledger node's details that describes its archiving.
@@ -97,6 +99,24 @@ func checkUploaded(id node.ID, archive *archiving.Status, prunedBatch uint64) er
 		return fmt.Errorf("%s cannot archive after batch %d (%s): %s", id, archive.ArchivedBatch, archive.Error, remedy)
 	case archive.ArchivedBatch < prunedBatch:
 		return fmt.Errorf("%s has archived the inputs through batch %d, expected batch %d: %s", id, archive.ArchivedBatch, prunedBatch, remedy)
+	}
+	return nil
+}
+
+// checkArchivedResults reads each shard's batches from Stores. No status shows whether the stores still have a pruned batch.
+func (c check) checkArchivedResults(shardBatches []ledgerrpc.BatchRanges) error {
+	reader := resultarchive.NewReader(c.network, &objectstore.Group{Stores: c.Stores, IsSequential: true})
+	for shard, batches := range shardBatches {
+		if batches == nil {
+			continue
+		}
+		if len(c.Stores) == 0 {
+			return fmt.Errorf("other replicas of shard %d have pruned the batches %d to %d, and no target's configuration names a store that could show them: pass each store as --archive",
+				shard, batches[0].First, batches[0].Last)
+		}
+		if err := reader.VerifyBatches(shard, batches); err != nil {
+			return fmt.Errorf("other replicas of shard %d have pruned batches that it may hold, and %w\nKeep it running with its data, and repair the stores, so that it uploads them", shard, err)
+		}
 	}
 	return nil
 }

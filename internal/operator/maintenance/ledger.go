@@ -34,19 +34,20 @@ func (c check) checkShards() error {
 	if err != nil {
 		return err
 	}
+	archived := make([]ledgerrpc.BatchRanges, c.network.Parameters.ShardCount)
 	for shard, hosts := range ledgerrpc.ListPossibleHosts(c.network) {
 		if !slices.Contains(hosts, c.Node.Index) {
 			continue
 		}
 		err := cmp.Or(c.checkSettlement(shard, voting), c.checkPromotion(shard))
 		if err == nil && c.Wipe {
-			err = c.checkCopies(shard, voting)
+			archived[shard], err = c.checkCopies(shard, voting)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return c.checkArchivedResults(archived)
 }
 
 // listVotingConfigurations returns the one or two configurations of a read quorum.
@@ -127,7 +128,8 @@ func (c check) checkReplica(shard int, replica node.ID) error {
 }
 
 // checkCopies refuses a wipe unless a read quorum of shard has verified every batch that the targets may have.
-func (c check) checkCopies(shard int, voting []*protocol.Configuration) error {
+// It returns those for which the quorum relies on the archive.
+func (c check) checkCopies(shard int, voting []*protocol.Configuration) (ledgerrpc.BatchRanges, error) {
 	var required ledgerrpc.BatchRanges
 	var silentTargets []string
 	for _, target := range c.listTargets() {
@@ -136,14 +138,14 @@ func (c check) checkCopies(shard int, voting []*protocol.Configuration) error {
 		case status.details.Holdings == nil:
 			required, silentTargets = ledgerrpc.AllBatches, append(silentTargets, target.Describe())
 		case slices.Contains(status.details.Shards, shard) && !c.network.LatestConfiguration().HasReplica(shard, target):
-			return fmt.Errorf("%s has yet to release shard %d", target.Describe(), shard)
+			return nil, fmt.Errorf("%s has yet to release shard %d", target.Describe(), shard)
 		default:
 			later := ledgerrpc.AllBatches.Subtract(ledgerrpc.NewBatchPrefix(status.Batch))
 			required = required.Add(status.details.Holdings.ListLocal(shard)).Add(later)
 		}
 	}
 	required = required.Intersect(ledgerrpc.NewBatchPrefix(c.highest.batch))
-	err := c.requireReadQuorum(shard, voting, func(replica node.ID) error {
+	checkHolder := func(replica node.ID) error {
 		err := cmp.Or(c.checkReplica(shard, replica), c.checkVerified(shard, replica, required))
 		// Replicas that were restored from backups may agree on a batch that is below the last one on a silent node's disk.
 		if err == nil && silentTargets != nil && !c.replicas[replica].details.IsConfirmedByMatchers {
@@ -151,11 +153,30 @@ func (c check) checkCopies(shard int, voting []*protocol.Configuration) error {
 				c.network.Quorum(), c.network.Parameters.MaxUnsettledBatches)
 		}
 		return err
-	})
-	if err != nil && silentTargets != nil {
-		return fmt.Errorf("%w\n%v may hold every batch, because no status lists them; --generation limits the check to one key", err, silentTargets)
 	}
-	return err
+	err := c.requireReadQuorum(shard, voting, checkHolder)
+	if err != nil && silentTargets != nil {
+		return nil, fmt.Errorf("%w\n%v may hold every batch, because no status lists them; --generation limits the check to one key", err, silentTargets)
+	} else if err != nil {
+		return nil, err
+	}
+	return c.listArchivedOnly(shard, required, func(replica node.ID) bool { return !c.isTarget(replica) && checkHolder(replica) == nil }), nil
+}
+
+// listArchivedOnly returns those of required that a holder has pruned, or nil if a read quorum of holders has pruned none of them.
+func (c check) listArchivedOnly(shard int, required ledgerrpc.BatchRanges, isHolder func(node.ID) bool) (archived ledgerrpc.BatchRanges) {
+	listPruned := func(replica node.ID) ledgerrpc.BatchRanges {
+		return required.Intersect(c.replicas[replica].details.Holdings.ListPruned(shard))
+	}
+	if c.hasReadQuorum(shard, func(replica node.ID) bool { return isHolder(replica) && listPruned(replica) == nil }) {
+		return nil
+	}
+	for replica := range c.replicas {
+		if isHolder(replica) {
+			archived = archived.Add(listPruned(replica))
+		}
+	}
+	return archived
 }
 
 func (c check) checkVerified(shard int, replica node.ID, required ledgerrpc.BatchRanges) error {

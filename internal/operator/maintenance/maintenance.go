@@ -23,7 +23,8 @@ type Action struct {
 	Wipe bool
 	// Generation selects one key of a ledger node or matcher. If it is nil, the action covers the processes of all of its keys.
 	Generation *uint32
-	// Stores must show the inputs that a matcher's process may hold, if that process does not answer.
+	// Stores must show the inputs that a matcher's process may hold, if that process does not answer,
+	// and the batches that a ledger node may hold, if its siblings have pruned them.
 	Stores []objectstore.Store
 }
 

@@ -49,6 +49,13 @@ func (h Holdings) ListVerified(shard int) BatchRanges {
 	return h.collectBatches(shard, func(holding *Holding) BatchRanges { return holding.Verified })
 }
 
+// ListPruned returns the verified batches of shard that only the archive has. The stores may have lost them since.
+func (h Holdings) ListPruned(shard int) BatchRanges {
+	return h.ListVerified(shard).Subtract(h.collectBatches(shard, func(holding *Holding) BatchRanges {
+		return holding.Verified.Subtract(NewBatchPrefix(holding.PrunedBatch))
+	}))
+}
+
 // Inventory tells a sibling which batches the sender holds.
 type Inventory struct {
 	// IsRequest asks for the receiver's Inventory.
