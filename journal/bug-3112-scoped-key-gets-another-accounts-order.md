@@ -8,6 +8,6 @@
 
 **Fix.** The bridge answers a hidden opening with `idempotency_key_conflict`, since it would see an equal order. For such a key, `GetOrderStatus` searches for the opening of the order that ended, and refuses if that is outside the scope.
 
-**Cost.** A second search, of up to 16 pages. If it finds no opening, a trade-only key gets the end as before.
+**Cost.** A second search. Its first version gave a verdict after 16 pages, which was bug 3585.
 
 **Tests.** `TestScopeDoesNotHideAUsedKeyUnderRules5`, `TestScopedKeysReadTheirOwnOrdersWholeAndNoOthers`.

@@ -3,9 +3,13 @@ package query
 import (
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
+
+// maxOpeningSearchJobs bounds the jobs of one search for an opening. Each has the limits of an orderSearch.
+const maxOpeningSearchJobs = 1024
 
 // replyWithinScope takes the result of a search. The end of an order names no account, so for a restricted key it first finds the opening.
 func (s *orderSearch) replyWithinScope(status *kiwarav1.OrderStatus) {
@@ -29,7 +33,7 @@ func (s *orderSearch) replyIfAllowed(status *kiwarav1.OrderStatus, isAllowed boo
 	}
 }
 
-// searchOpening reads from lastBatch backwards. If it finds no opening, only a key that trades gets end, as it gets that record.
+// searchOpening reads from lastBatch backwards. Only the opening decides whether the key gets end.
 func (s *orderSearch) searchOpening(end *kiwarav1.OrderStatus, lastBatch uint64) {
 	history := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{s.trader}, LastBatch: lastBatch, NewestFirst: true, OrderID: &s.id}
 	s.pageCount++
@@ -42,13 +46,28 @@ func (s *orderSearch) searchOpening(end *kiwarav1.OrderStatus, lastBatch uint64)
 				return
 			}
 		}
-		nextBatch := getNextBatch(&page, true)
-		if nextBatch != 0 && s.pageCount < maxOrderSearchPages && s.cost < maxOrderSearchCost {
+		switch nextBatch := getNextBatch(&page, true); {
+		case nextBatch == 0 || s.openingJobCount >= maxOpeningSearchJobs:
+			s.fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"the opening of order %d is not in the batches %d to %d, so its account is unknown; use a key without a range of accounts", s.id, nextBatch+1, end.StateBatch))
+		case s.pageCount < maxOrderSearchPages && s.cost < maxOrderSearchCost:
 			s.searchOpening(end, nextBatch)
-			return
+		default:
+			s.continueInNextJob(end, nextBatch)
 		}
-		s.replyIfAllowed(end, !s.restriction.ReadOnly)
 	}))
+}
+
+// continueInNextJob charges the session for the search so far, and lets other jobs run before searchOpening continues.
+func (s *orderSearch) continueInNextJob(end *kiwarav1.OrderStatus, lastBatch uint64) {
+	readBatch, cost, finishJob := s.batch, s.cost, s.finishJob
+	s.pageCount, s.cost, s.finishJob = 0, 0, nil
+	s.openingJobCount++
+	finishJob(queryCost + cost)
+	s.submitJob(historyEstimate, func() {
+		s.batch = readBatch
+		s.searchOpening(end, lastBatch)
+	})
 }
 
 // findOpenedAccount returns the account of the last opening in batch, or nil. If hasEnd, only one before the batch's last end counts.

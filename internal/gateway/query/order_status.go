@@ -49,6 +49,8 @@ type orderSearch struct {
 	trader    protocol.TraderID
 	id        uint64
 	pageCount int
+	// openingJobCount counts the jobs that the search for the opening has used up.
+	openingJobCount int
 	// restriction is a result of session.Session.GetReadAccess.
 	restriction *protocol.TraderKey
 	// rejectionCode and rejectionBatch describe the latest replacement of an unknown order. The batch is 0 if there is none.
