@@ -43,6 +43,7 @@ func TestEndToEnd(t *testing.T) {
 		"a refusal of orders spares their cancel":            testCancelBesideRefusedOrder,
 		"a stale gateway does not end a wait early":          testWaitThroughStaleGateway,
 		"a stale gateway does not end a history early":       testHistoryThroughStaleGateway,
+		"a history has no records of another trader":         testHistoryOfAnotherTrader,
 		"Close waits for callbacks, which may call Drain":    testDrainAndCloseWithCallbacks,
 		"no operation fails across mode and epoch switches":  testModeSwitches,
 		"a callback calls the client during a backlog":       testCallbackWithBacklog,

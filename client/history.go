@@ -44,6 +44,11 @@ type HistoryQuery struct {
 	AdminActions bool
 }
 
+// isSelectedTrader accepts every trader for AdminActions, because the query does not name the administrator.
+func (q HistoryQuery) isSelectedTrader(trader TraderID) bool {
+	return q.AdminActions || trader == q.Trader
+}
+
 // HistoryPage is a run of whole batches that have a selected record. Any page may be empty.
 type HistoryPage struct {
 	Settlements []*Settlement
@@ -154,6 +159,9 @@ func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery, needs
 		}
 		whole.Batch, whole.NextBatch, whole.NextOffset = page.Batch, page.NextBatch, page.NextOffset
 		for _, fragment := range page.Batches {
+			if err := clientcore.CheckTraders(fragment, query.isSelectedTrader); err != nil {
+				return nil, err
+			}
 			if partial, err = clientcore.JoinFragment(partial, fragment); err != nil {
 				return nil, err
 			}

@@ -69,3 +69,15 @@ func testHistoryThroughStaleGateway(t *testing.T, c *testCluster) {
 	require.NoError(t, err, "a current gateway ends the range at its last batch")
 	require.Len(t, page.Settlements, 1)
 }
+
+func testHistoryOfAnotherTrader(t *testing.T, c *testCluster) {
+	batch := c.mustExecute(t, c.dialTraders(t, 1), 1, client.NewTransfer(2, 3, 0, 1)).Batch
+	replaceTrader := func(message *kiwarav1.ServerMessage) {
+		for _, settled := range message.GetHistory().GetBatches() {
+			settled.Traders[0].Trader = 2
+		}
+	}
+	sdk := c.withEditedGateway(replaceTrader).dialConfig(t, client.Config{Traders: deriveTraders(1, 2), Gateways: []int{0}})
+	_, err := sdk.GetHistory(c.ctx, client.HistoryQuery{Trader: 1, FirstBatch: batch, LastBatch: batch})
+	require.ErrorContains(t, err, "records of trader 2")
+}

@@ -181,13 +181,14 @@ test("the outcome includes later fills, and a pending cancel survives a reload",
   await tab.getByLabel("Limit price").fill("1.00");
   await tab.getByRole("button", { name: "Buy" }).click();
   await tab.getByRole("status").getByText("no fill, 30 still open").waitFor();
+  const consoleTrader = 1;
   let clientOrderId = 0n;
   proxy.editReply = ({ body }) => {
     if (body.case === "orderStatus") {
       clientOrderId = body.value.order?.clientOrderId ?? 0n;
       body.value.remaining = 25n;
     } else if (body.case === "history") {
-      body.value.batches = [createFillBatch(body.value.batch, clientOrderId, 5n)];
+      body.value.batches = [createFillBatch(consoleTrader, body.value.batch, clientOrderId, 5n)];
     }
   };
   await tab.getByRole("status").getByText("no fill; now filled 5 in total, 25 still open").waitFor();

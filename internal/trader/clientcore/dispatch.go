@@ -297,6 +297,10 @@ func (c *Core) handleSubkeyResponses(message *kiwarav1.SubkeyResponses) error {
 
 // handleSettlement does not deliver an empty batch that may hide an outcome, so that the next gateway repeats it.
 func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered bool, err error) {
+	// The roster includes the traders that a failed credential has just removed from the subscription.
+	if err := CheckTraders(message, func(id protocol.TraderID) bool { return c.roster.findTrader(id) != nil }); err != nil {
+		return false, err
+	}
 	primary := c.failover.primary
 	settlement, err := c.outbox.applySettlement(message)
 	if err != nil {

@@ -58,6 +58,19 @@ func DecodeSettlement(message *kiwarav1.SettledBatch, visit func(TraderRecords, 
 	return settlement, nil
 }
 
+// CheckTraders returns an error unless isRequested accepts each trader of message, and their IDs increase.
+func CheckTraders(message *kiwarav1.SettledBatch, isRequested func(protocol.TraderID) bool) error {
+	for i, trader := range message.Traders {
+		if !isRequested(protocol.TraderID(trader.Trader)) {
+			return fmt.Errorf("gateway sent records of trader %d in batch %d, which the client did not request", trader.Trader, message.Batch)
+		}
+		if i > 0 && trader.Trader <= message.Traders[i-1].Trader {
+			return fmt.Errorf("gateway sent trader %d after trader %d in batch %d", trader.Trader, message.Traders[i-1].Trader, message.Batch)
+		}
+	}
+	return nil
+}
+
 // JoinFragment appends fragment to partial, which is nil before a batch's first fragment, and returns the result.
 func JoinFragment(partial, fragment *kiwarav1.SettledBatch) (*kiwarav1.SettledBatch, error) {
 	if partial == nil {

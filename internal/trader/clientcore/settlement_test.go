@@ -56,3 +56,17 @@ func TestUndecodableRecordsFromTheOnlyGatewayStopTheClient(t *testing.T) {
 	h.deliverMessages(newUndecodableBatch(startBatch + 1))
 	require.ErrorContains(t, h.core.Err(), "too old")
 }
+
+func TestRecordsOfAnUnsubscribedTraderAreNotDelivered(t *testing.T) {
+	const unsubscribedTrader = 3
+	h := newHarness(t, Config{})
+	fill := protocol.Record{Kind: protocol.RecordFill, Fill: protocol.Fill{ClientOrderID: 1, Price: 100, Quantity: 500}}
+	settled := newSettledBatch(startBatch + 1)
+	settled.GetSettledBatch().Traders = []*kiwarav1.TraderRecords{{Trader: unsubscribedTrader, CanonicalRecords: fill.Append(nil)}}
+	dialCount := len(h.dialed)
+	h.deliverMessages(settled)
+	require.Empty(t, h.settlements)
+	h.advanceTime(100 * time.Millisecond)
+	require.Greater(t, len(h.dialed), dialCount, "the client leaves the gateway")
+	require.NoError(t, h.core.Err())
+}

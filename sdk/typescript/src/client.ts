@@ -43,7 +43,7 @@ import {
 } from "./options.js";
 import { Outbox } from "./outbox.js";
 import { extractProof, type Proof, verifyProof, verifySettlement } from "./proof.js";
-import { joinFragment, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery } from "./requests.js";
+import { checkTraders, joinFragment, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery } from "./requests.js";
 import type { SeenCut } from "./seen-cut.js";
 import { Session } from "./session.js";
 import { type Stream, Subscription } from "./stream.js";
@@ -414,6 +414,8 @@ export class Client {
       const page = await runQuery(this.#session, { case: "getHistory", value }, "history");
       this.#session.view.checkNotLost(BigInt(seenBatch));
       for (const fragment of page.batches) {
+        // The query does not name the administrator.
+        if (!query.adminActions) checkTraders(fragment, [trader]);
         partial = joinFragment(partial, fragment);
         if (!partial.hasMore) {
           yield partial;

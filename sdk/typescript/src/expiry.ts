@@ -117,7 +117,7 @@ async function searchOutcomes<Location extends EnvelopeLocation>(
       return false;
     }
     for (const { batch, traders } of reply.value.batches) {
-      for (const { record } of traders[0]?.records ?? []) {
+      for (const { record } of traders.find(({ trader }) => trader === value.trader)?.records ?? []) {
         const location = record.case === "outcome" ? locationsByNonce.get(record.value.nonce) : undefined;
         if (location && record.case === "outcome" && matchesOutcome(location, record.value)) {
           found.set(location, { batch, outcome: record.value });

@@ -143,6 +143,16 @@ export async function readPages<Page>(
   }
 }
 
+/** Throws if `settled` has records of a trader that is not among `requestedTraders`. */
+export function checkTraders(settled: SettledBatch, requestedTraders: readonly number[]): void {
+  const foreign = settled.traders.find(({ trader }) => !requestedTraders.includes(trader));
+  if (foreign) {
+    throw new Error(
+      `gateway sent records of trader ${foreign.trader} in batch ${settled.batch}, which the client did not request`,
+    );
+  }
+}
+
 /** Appends `fragment` to the earlier fragments of its batch, which hold at most one trader's records. */
 export function joinFragment(partial: SettledBatch | undefined, fragment: SettledBatch): SettledBatch {
   if (!partial) {

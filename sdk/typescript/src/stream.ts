@@ -8,7 +8,7 @@ import { ErrorCode, type ServerMessage, type SubscribeSchema } from "./generated
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Link } from "./link.js";
 import { UndecodableRecordsError } from "./records.js";
-import { joinFragment, RECORD_FEATURES } from "./requests.js";
+import { checkTraders, joinFragment, RECORD_FEATURES } from "./requests.js";
 import type { Channel, Session } from "./session.js";
 
 const RETRIES_PER_GATEWAY_ROUND = 12;
@@ -186,6 +186,7 @@ export class Subscription implements Channel {
     if (fragment.batch <= this.#receivedBatch) {
       throw new Error(`gateway sent batch ${fragment.batch} after batch ${this.#receivedBatch}`);
     }
+    checkTraders(fragment, this.#request.traders ?? []);
     const joined = joinFragment(this.#partial, fragment);
     this.#partial = joined.hasMore ? joined : undefined;
     if (joined.hasMore) {

@@ -39,9 +39,9 @@ export function editServerFrame(frame: Buffer, editMessage: (message: ServerMess
 }
 
 /** Returns a batch whose only record is a fill of `quantity` lots. */
-export function createFillBatch(batch: bigint, clientOrderId: bigint, quantity: bigint): SettledBatch {
+export function createFillBatch(trader: number, batch: bigint, clientOrderId: bigint, quantity: bigint): SettledBatch {
   const record = { case: "fill", value: { clientOrderId, quantity } } as const;
-  return create(SettledBatchSchema, { batch, traders: [{ records: [{ record }] }] });
+  return create(SettledBatchSchema, { batch, traders: [{ trader, records: [{ record }] }] });
 }
 
 export function createErrorReply(code: ErrorCode): ServerMessage["body"] {

@@ -95,6 +95,8 @@ export interface Script {
   contradiction?: Uint8Array;
   /** Delays every message to the client. Infinity makes the gateway silent. */
   delayMs?: number;
+  /** Follows the reply to each subscription. */
+  streamedReply?: Reply;
   onMessage?(message: ClientMessage): void;
   /** Replaces the usual reply to a message, unless it returns undefined. */
   overrideReply?(message: ClientMessage): Reply | undefined;
@@ -146,6 +148,9 @@ export async function startScriptedGateway(
           sendReply(0n, { case: "error", value: { code: ErrorCode.BATCH_LOST, certificate: script.contradiction } });
         }
         sendReply(message.requestId, script.overrideReply?.(message) ?? buildReply(body.case));
+        if (body.case === "subscribe") {
+          sendReply(message.requestId, script.streamedReply);
+        }
       }
     });
   });
