@@ -98,6 +98,7 @@ func (c *amendmentStatusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintln(&stdout, describeLiveAmendment(amendment))
+	firstBatch := network.GetFirstBatchInForce(amendment)
 	isSame := func(other protocol.LiveAmendment) bool { return other.HasSameContent(amendment) }
 	switch index := slices.IndexFunc(state.Scheduled, func(other governance.Scheduled) bool { return isSame(other.Amendment) }); {
 	case state.Batch < max(amendment.KeyBatch, 1):
@@ -108,10 +109,10 @@ func (c *amendmentStatusCommand) Run(ctx context.Context) error {
 		return reportMissing("its confirmation. It is scheduled until %s.", describeFutureBatch(network, state.Batch, state.Scheduled[index].EntryBatch))
 	case !slices.ContainsFunc(state.Amendments, isSame):
 		return reportUnsubmitted(network, state, amendment)
-	case state.Batch < amendment.EffectiveBatch:
-		return reportMissing("%s. It is confirmed, so start any new process that it names.", describeFutureBatch(network, state.Batch, amendment.EffectiveBatch))
+	case state.Batch < firstBatch:
+		return reportMissing("%s. It is confirmed, so start any new process that it names.", describeFutureBatch(network, state.Batch, firstBatch))
 	}
-	return checkNodesInService(ctx, c.Target, amendment.EffectiveBatch, getVotersAfter(network, amendment))
+	return checkNodesInService(ctx, c.Target, firstBatch, getVotersAfter(network, amendment))
 }
 
 // getVotersAfter returns the number of the ledger configuration that the adopted amendment starts, or 0 if it starts none.

@@ -48,6 +48,10 @@ func TestRecoveryAdvancesAPendingAmendment(t *testing.T) {
 	protocoltest.Amend(network, 9000, protocol.SetParameters("reveal_mode", "escrow"))
 	protocoltest.Amend(network, exampleRecovery.ResumeBatch, exampleRecovery.Change())
 	require.Equal(t, protocol.RevealTrader, network.RevealModeAt(450))
+	protocoltest.Amend(network, 9500, protocol.SetParameters("max_open_orders_per_trader", "1000"))
+	for index, expectedBatch := range []uint64{451, 451, 9500} {
+		require.Equal(t, expectedBatch, network.GetFirstBatchInForce(&network.LiveAmendments()[index]))
+	}
 	for _, batch := range []uint64{451, 9000} {
 		epoch, setupBatch := network.EscrowSetupAt(batch)
 		require.Equal(t, []uint64{1001, 451}, []uint64{uint64(epoch), setupBatch})

@@ -95,6 +95,17 @@ func (s *scheduleSnapshot) extend(topology *Topology, a *LiveAmendment) *schedul
 	return extended
 }
 
+// GetFirstBatchInForce returns the effective batch of the adopted amendment a, or that of a recovery that has put it in force earlier.
+func (s *Schedule) GetFirstBatchInForce(a *LiveAmendment) uint64 {
+	firstBatch := a.EffectiveBatch
+	for _, later := range s.LiveAmendments() {
+		if later.Sequence > a.Sequence {
+			firstBatch = min(firstBatch, later.EffectiveBatch)
+		}
+	}
+	return firstBatch
+}
+
 // Schedule holds the live amendments that a network has adopted, and gives the parameters and recoveries of each batch.
 // It verifies no signature, and amendments are only ever appended to it.
 type Schedule struct {

@@ -76,7 +76,7 @@ func (c *proofChecker) checkAmendments(lastBatch uint64) error {
 	results, amendments := c.newResultReader(), c.Network.LiveAmendments()
 	for index := range amendments {
 		amendment := &amendments[index]
-		isRequired := amendment.EffectiveBatch <= lastBatch && (c.hasSeenList || c.Network.RulesAt(lastBatch) >= protocol.Rules4)
+		isRequired := c.Network.GetFirstBatchInForce(amendment) <= lastBatch && (c.hasSeenList || c.Network.RulesAt(lastBatch) >= protocol.Rules4)
 		if !isRequired && len(c.Stores.Stores) > 1 {
 			continue
 		}
