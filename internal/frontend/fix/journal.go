@@ -36,7 +36,8 @@ type journal struct {
 	// failed is closed once an entry could not be stored. Every later change then fails.
 	failed chan struct{}
 
-	// logMutex guards log and messagePositions. It is taken before mutex, and held during a sync.
+	// logMutex guards log and messagePositions. It is taken before mutex, and held during each access of log,
+	// so that the watchdog detects one that blocks.
 	logMutex  sync.Mutex
 	log       *storage.Log
 	directory storage.FS
@@ -268,9 +269,9 @@ func (j *journal) readMessage(sequence int) ([]byte, error) {
 		return nil, err
 	}
 	j.logMutex.Lock()
+	defer j.logMutex.Unlock()
 	var encoded [positionBytes]byte
 	_, err := j.messagePositions.ReadAt(encoded[:], int64(sequence-1)*positionBytes)
-	j.logMutex.Unlock()
 	if err != nil {
 		return nil, err
 	}
