@@ -98,6 +98,31 @@ func TestReadDelaysNoUrgentMessageForItsWholeTimeout(t *testing.T) {
 	}
 }
 
+func TestUnknownSymbolsDelayNeitherACancelNorADisconnect(t *testing.T) {
+	for name, closeOrder := range map[string]func(*fixtest.RawInitiator){
+		"a cancel":     func(initiator *fixtest.RawInitiator) { initiator.SendMessage("35=F 11=C 41=A") },
+		"a disconnect": func(initiator *fixtest.RawInitiator) { initiator.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDefaultModel(t, func(t *testing.T, m *model) {
+				const orderCount, catalogLatency = 300, 80 * time.Millisecond
+				m.options.CancelOnDisconnect = true
+				_, initiator := m.startSession()
+				initiator.RunScript("> " + modelOrder + "A; < 11=A 150=0")
+				m.limits.readDelay.Store(int64(catalogLatency))
+				deadline := time.Now().Add(settlementTime)
+				for index := range orderCount {
+					initiator.SendMessage(fmt.Sprint(modelOrder, index, " 55=AAA/USD"))
+				}
+				closeOrder(initiator)
+				require.Positive(t, time.Until(deadline))
+				time.Sleep(time.Until(deadline))
+				require.Empty(t, m.listOpenPrices())
+			})
+		})
+	}
+}
+
 func TestDeadlineOfAnOrderCountsFromItsArrival(t *testing.T) {
 	runDefaultModel(t, func(t *testing.T, m *model) {
 		p := m.startListening(memoryfs.New())

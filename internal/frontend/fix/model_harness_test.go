@@ -85,7 +85,7 @@ func (m *model) listOpenPrices() (prices []int64) {
 type clientLimits struct {
 	// A submission of more than quotaSlots operations ends as over_quota, as for a throttled trader.
 	quotaSlots atomic.Int64
-	// readDelay delays each read of a market.
+	// readDelay delays each read of a market or of the catalog.
 	readDelay atomic.Int64
 }
 
@@ -107,12 +107,21 @@ func (c *limitedClient) Enqueue(trader client.TraderID, tag int64, operations ..
 	return nil
 }
 
-func (c *limitedClient) GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error) {
+func (c *limitedClient) delayRead(ctx context.Context) {
 	select {
 	case <-time.After(time.Duration(c.limits.readDelay.Load())):
 	case <-ctx.Done():
 	case <-c.Done():
 	}
+}
+
+func (c *limitedClient) GetCatalog(ctx context.Context) (*client.Catalog, error) {
+	c.delayRead(ctx)
+	return c.Client.GetCatalog(ctx)
+}
+
+func (c *limitedClient) GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error) {
+	c.delayRead(ctx)
 	return c.Client.GetMarketPrivately(ctx, instrument)
 }
 
