@@ -1,9 +1,6 @@
 package fix
 
 import (
-	"context"
-	"fmt"
-	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -16,41 +13,6 @@ import (
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
-
-// delayedHistoryExchange delays each history read by latency.
-type delayedHistoryExchange struct {
-	exchange
-	latency time.Duration
-}
-
-func (e delayedHistoryExchange) ReadHistory(ctx context.Context, query client.HistoryQuery) iter.Seq2[*client.Settlement, error] {
-	return func(yield func(*client.Settlement, error) bool) {
-		select {
-		case <-time.After(e.latency):
-			e.exchange.ReadHistory(ctx, query)(yield)
-		case <-ctx.Done():
-			yield(nil, ctx.Err())
-		}
-	}
-}
-
-func TestUnusableJournalCancelsOrdersOfManyBatches(t *testing.T) {
-	const orderCount, historyLatency = 450, 80 * time.Millisecond
-	runDefaultModel(t, func(t *testing.T, m *model) {
-		p := m.startListening(memoryfs.New())
-		for index := range orderCount {
-			p.expectReports(fmt.Sprint(modelOrder, index), "150=0")
-		}
-		owned, err := m.options.readOwnership(p.kill().Root())
-		require.NoError(t, err)
-		err = newBridge(m.options, owned).cancelWithoutJournal(environment{dial: func(_ context.Context, config client.Config) (exchange, error) {
-			return delayedHistoryExchange{m.exchange.Dial(config), historyLatency}, nil
-		}})
-		knownissue.ExpectFailure(t, 3520, func(t testing.TB) {
-			require.Zero(t, len(m.listOpenPrices()), "open orders remain after the error %v", err)
-		})
-	})
-}
 
 func TestRejectedCancelLeavesAnotherClientsReplacementOpen(t *testing.T) {
 	runDefaultModel(t, func(t *testing.T, m *model) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,15 +11,16 @@ import (
 )
 
 // cancelWithoutJournal fences the session and closes its orders, which it finds through the ownership. It uses
-// a client of its own, because a blocked disk also blocks the bridge's. It gives up once no order has closed for shutdownCancelTimeout.
+// a client of its own, because a blocked disk also blocks the bridge's. It gives up after shutdownCancelTimeout without
+// a closure, or progress of the search.
 func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	var ids []uint64
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("orders may still be open despite --cancel-on-disconnect, among them %v, so use kiwara order cancel: %w",
-				ids[:min(len(ids), maxNamedOrders)], cmp.Or(context.Cause(ctx), err))
+			err = fmt.Errorf("orders may still be open despite --cancel-on-disconnect, %s, so use kiwara order cancel: %w",
+				describeOpenOrders(ids), cmp.Or(context.Cause(ctx), err))
 		}
 	}()
 	owned := b.ownership.Load()
@@ -48,31 +48,32 @@ func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 	}
 	// No generation fences the envelopes of release 0.5.0.
 	mayHaveEarlierEnvelopes := len(owned.earlierIDs) > 0
-	err = b.retryOperation(ctx, sdk, "close every order of the session", func(ctx context.Context) error {
-		for _, id := range ids {
+	search := orderSearch{
+		owned: owned, sdk: sdk, trader: b.Trader.ID,
+		onProgress: func() { timeout.Reset(shutdownCancelTimeout) },
+		onOrder: func(id uint64) {
 			_ = sdk.Enqueue(b.Trader.ID, cancelTag, client.NewCancelOrder(id)) // The next attempt repeats a failed cancel.
-		}
+		},
+	}
+	err = b.retryOperation(ctx, sdk, "close every order of the session", func(ctx context.Context) error {
 		_ = sdk.Drain(ctx) // The next call fails too.
-		openIDs, err := owned.listOpenOrders(ctx, sdk, b.Trader.ID)
+		openIDs, err := search.findOpenOrders(ctx)
 		if err == nil && len(openIDs) == 0 && mayHaveEarlierEnvelopes {
 			timeout.Reset(shutdownCancelTimeout + computeOpenTimeout(sdk, countEarlierEnvelopeBatches(b.Network)))
 			if err := sdk.WaitForEarlierEnvelopes(ctx); err != nil {
 				return err
 			}
 			mayHaveEarlierEnvelopes = false
-			openIDs, err = owned.listOpenOrders(ctx, sdk, b.Trader.ID)
+			openIDs, err = search.findOpenOrders(ctx)
 		}
-		if err != nil {
-			return err
-		}
-		if len(openIDs) != len(ids) {
+		if err == nil && len(openIDs) != len(ids) {
 			timeout.Reset(shutdownCancelTimeout)
 		}
 		ids = openIDs
-		if len(ids) > 0 {
+		if err == nil && len(ids) > 0 {
 			return fmt.Errorf("%d are open", len(ids))
 		}
-		return nil
+		return err
 	})
 	err = cmp.Or(err, owned.earlierErr)
 	if err == nil {
@@ -81,47 +82,9 @@ func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 	return err
 }
 
-// listOpenOrders returns the client order IDs of the directory's open orders.
-func (o *ownership) listOpenOrders(ctx context.Context, sdk exchange, trader client.TraderID) (ids []uint64, err error) {
-	open, err := sdk.GetOpenOrders(ctx, trader)
-	if err != nil {
-		return nil, err
+func describeOpenOrders(ids []uint64) string {
+	if len(ids) == 0 {
+		return "because the search for them is incomplete"
 	}
-	idsByBatch := map[uint64][]uint64{}
-	for _, listed := range open.Orders {
-		idsByBatch[listed.OpenedBatch] = append(idsByBatch[listed.OpenedBatch], listed.Order.ClientOrderId)
-	}
-	for _, batch := range slices.Sorted(maps.Keys(idsByBatch)) {
-		for settlement, err := range sdk.ReadHistory(ctx, client.HistoryQuery{Trader: trader, FirstBatch: batch, LastBatch: batch}) {
-			if err != nil {
-				return nil, err
-			}
-			isOwn := o.findOpenings(settlement.Traders[0])
-			ids = append(ids, slices.DeleteFunc(idsByBatch[batch], func(id uint64) bool { return !isOwn[id] })...)
-		}
-	}
-	return ids, nil
-}
-
-// findOpenings tells, by client order ID, whether the directory's request caused the last opening in records.
-func (o *ownership) findOpenings(records client.TraderRecords) map[uint64]bool {
-	isOwn, operationCount := map[uint64]bool{}, 0
-	var replacedID uint64
-	for record := range records.All() {
-		if record.Kind == client.RecordOrderOpened {
-			// Only another client's replace keeps the ID.
-			id := record.Order.ClientOrderID
-			isOwn[id] = operationCount > 0 || o.earlierIDs[id] && id != replacedID
-		}
-		replacedID = 0
-		switch {
-		case record.Kind == client.RecordSessionRequest && record.Request.SessionID == o.sessionID:
-			operationCount = record.Request.OperationCount
-		case record.Kind == client.RecordOrderClosed && record.Closure.Reason == client.CloseReplaced:
-			replacedID = record.Closure.ClientOrderID
-		default:
-			operationCount--
-		}
-	}
-	return isOwn
+	return fmt.Sprintf("among them %v", ids[:min(len(ids), maxNamedOrders)])
 }
