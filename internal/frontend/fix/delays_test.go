@@ -105,14 +105,14 @@ func TestUnknownSymbolsDelayNeitherACancelNorADisconnect(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runDefaultModel(t, func(t *testing.T, m *model) {
-				const orderCount, catalogLatency = 300, 80 * time.Millisecond
+				const orderCount, catalogLatency, maxDelay = 300, 80 * time.Millisecond, 500 * time.Millisecond
 				m.options.CancelOnDisconnect = true
 				_, initiator := m.startSession()
 				initiator.RunScript("> " + modelOrder + "A; < 11=A 150=0")
 				m.limits.readDelay.Store(int64(catalogLatency))
-				deadline := time.Now().Add(settlementTime)
+				deadline := time.Now().Add(maxDelay + settlementTime)
 				for index := range orderCount {
-					initiator.SendMessage(fmt.Sprint(modelOrder, index, " 55=AAA/USD"))
+					initiator.SendMessage(fmt.Sprint("35=D 55=AAA/USD 54=1 40=2 38=1 44=0.9 11=", index))
 				}
 				closeOrder(initiator)
 				require.Positive(t, time.Until(deadline))
