@@ -18,6 +18,9 @@ const (
 	// cancelRepeatBatches is the age at which a cancel without an outcome no longer stands in for a further one. It is the
 	// SDK's default expiry. An outcome may wait for a second gateway, and a repeated cancel is safe.
 	cancelRepeatBatches = 25
+	// firstRepeatBatches replaces it for the first repetition. The SDK does not resend a refused cancel that a later envelope
+	// has overtaken, and reports that only at its expiry. Further early repetitions would add to an overload.
+	firstRepeatBatches = 5
 	// shutdownCancelTimeout ends the cancels of a shutdown if no order has closed for this long.
 	shutdownCancelTimeout = 30 * time.Second
 	maxNamedOrders        = 20
@@ -46,6 +49,15 @@ type sentCancel struct {
 	// targetID was its first target, and isPendingNew the chain's status.
 	targetID     uint64
 	isPendingNew bool
+	// isRepetition is set if an equal cancel had no outcome.
+	isRepetition bool
+}
+
+func (c sentCancel) getRepeatBatches() uint64 {
+	if c.isRepetition {
+		return cancelRepeatBatches
+	}
+	return firstRepeatBatches
 }
 
 // listOrders returns the current versions of the abandoned chains that are open or pending. Those of a fenced process
@@ -84,8 +96,9 @@ func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue f
 				continue
 			}
 			// A cancel may have overtaken the version that has opened since.
-			last, next := a.cancels[o.OrderID], sentCancel{settledBatch, cancel.TargetID, o.Status == enum.OrdStatus_PENDING_NEW}
-			if last.targetID != next.targetID || last.isPendingNew != next.isPendingNew || settledBatch >= max(last.afterBatch, a.appliedBatch)+cancelRepeatBatches {
+			last, next := a.cancels[o.OrderID], sentCancel{afterBatch: settledBatch, targetID: cancel.TargetID, isPendingNew: o.Status == enum.OrdStatus_PENDING_NEW}
+			next.isRepetition = last.targetID == next.targetID && last.isPendingNew == next.isPendingNew
+			if !next.isRepetition || settledBatch >= max(last.afterBatch, a.appliedBatch)+last.getRepeatBatches() {
 				due = append(due, dueCancel{o.OrderID, next, s.appendOperations(nil, cancel)})
 			}
 		}

@@ -33,14 +33,17 @@ func newAbandoningBridge(t *testing.T) (h *harness, b *bridge, sendCancels func(
 func TestAbandonedOrdersAreCancelledUntilTheyClose(t *testing.T) {
 	h, b, sendCancels := newAbandoningBridge(t)
 	require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1))
-	require.Empty(t, sendCancels(cancelRepeatBatches))
-	require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1+cancelRepeatBatches), "no outcome has arrived")
+	require.Empty(t, sendCancels(firstRepeatBatches))
+	require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1+firstRepeatBatches), "no outcome has arrived")
+	const secondRepeatBatch = 1 + firstRepeatBatches + cancelRepeatBatches
+	require.Empty(t, sendCancels(secondRepeatBatch-1))
+	require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(secondRepeatBatch))
 
 	b.handleEnvelope(&client.Envelope{Status: client.StatusRefused, Tags: []int64{-1}})
-	require.Equal(t, []string{"cancel 1"}, sendCancels(1+cancelRepeatBatches))
+	require.Equal(t, []string{"cancel 1"}, sendCancels(secondRepeatBatch))
 	require.Zero(t, b.journal.stagedCount, "a failed cancel adds no entry and no report")
 
 	opening := encodeRecords(h.newRequestRecord(h.unsettled[0].operations[0]), newOpening(2))
 	b.commitOutcome(func(*state) *entry { return &entry{Batch: new(uint64(2)), Records: opening} })
-	require.Equal(t, []string{"cancel 2"}, sendCancels(1+cancelRepeatBatches), "the cancel has overtaken the order")
+	require.Equal(t, []string{"cancel 2"}, sendCancels(secondRepeatBatch), "the cancel has overtaken the order")
 }

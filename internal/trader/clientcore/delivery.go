@@ -9,6 +9,8 @@ import (
 type delivery struct {
 	// copyCount is the number of sent copies that may take effect.
 	copyCount int
+	// stalledCopyCount counts those of them that were only cancels, and that a gateway refused while it took none.
+	stalledCopyCount int
 	// unansweredCopyCount is the number of sent copies without a refusal or a verdict.
 	unansweredCopyCount int
 	// isSkipped is set if the last copy was refused or rejected, so that later envelopes can be admitted without it.

@@ -41,3 +41,25 @@ func TestOverloadedEscrowedEnvelopeIsRetriedOnce(t *testing.T) {
 	require.Equal(t, 2, h.countCopies(envelope))
 	require.Empty(t, h.finished)
 }
+
+func TestRefusalsInAStallUseNoRetryOfACancel(t *testing.T) {
+	const stallRefusalCount = 5
+	h := newEscrowHarness(t)
+	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
+	for range stallRefusalCount {
+		for _, envelope := range []*Envelope{order, cancel} {
+			message := newRefusal(overloaded, envelope)
+			message.GetRefusal().Credit = &kiwarav1.Credit{ValidMs: 200}
+			h.deliverMessages(message)
+		}
+		h.advanceTime(maxHeartbeatInterval)
+	}
+	require.Equal(t, maxOverloadedCopies, h.countCopies(order))
+	require.Equal(t, stallRefusalCount+1, h.countCopies(cancel))
+
+	for range 2 * maxOverloadedCopies {
+		h.deliverMessages(newRefusal(overloaded, cancel))
+		h.advanceTime(maxHeartbeatInterval)
+	}
+	require.Equal(t, stallRefusalCount+maxOverloadedCopies, h.countCopies(cancel), "an overload still bounds the copies")
+}

@@ -20,7 +20,8 @@ const (
 	// DeliveryTimeout also bounds the queries that a caller makes for a submission.
 	DeliveryTimeout = deliveryTimeout
 	// maxOverloadedCopies bounds the copies of an escrowed envelope that is refused for lack of credit.
-	// Retries until its expiry would use up the credit, and keep an overload going.
+	// Retries until its expiry would use up the credit, and keep an overload going. A cancel's copies in a stall do not
+	// count: they use no credit, and without another the order would trade from the stall's end until the cancel's expiry.
 	maxOverloadedCopies = 2
 )
 
@@ -134,7 +135,7 @@ func (o *outbox) retryEnvelopes() {
 func hasUsedOverloadRetries(envelope *Envelope) bool {
 	refusal, _ := errors.AsType[*kiwarav1.Error](envelope.Err)
 	isOverloaded := refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED && envelope.Verdict == protocol.Verdict{}
-	return isOverloaded && envelope.delivery.copyCount >= maxOverloadedCopies
+	return isOverloaded && envelope.delivery.copyCount-envelope.delivery.stalledCopyCount >= maxOverloadedCopies
 }
 
 // resealEnvelopes passes reseal the envelopes of a mode or epoch that the matchers have rejected, and

@@ -83,6 +83,7 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 	// An envelope is refused as unauthenticated if it followed a credential that could not be checked.
 	code := refusal.Error.GetCode()
 	needsFailover := code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	isStalled := refusal.Credit != nil && refusal.Credit.CancelUnits == 0
 	retryAt := o.clock.Now().Add(time.Duration(refusal.Error.GetRetryAfterMs()) * time.Millisecond)
 	finder := pendingFinder{list: o.pending}
 	for i := range ids {
@@ -91,6 +92,9 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 			continue
 		}
 		envelope.delivery.recordRefusal(envelope.mayExecuteUnacknowledged(), needsFailover)
+		if isStalled && envelope.CancelOnly && envelope.mayExecuteUnacknowledged() {
+			envelope.delivery.stalledCopyCount++
+		}
 		envelope.Err = refusal.Error
 		envelope.sender.order.observeRefusal(envelope)
 		if (needsFailover || refusal.Error.IsTransient()) && !hasUsedOverloadRetries(envelope) {

@@ -492,7 +492,10 @@ export class Outbox implements Channel {
         continue;
       }
       // Retries until the expiry would use up the credit, and keep an overload going.
-      const hasRetried = error.code === ErrorCode.OVERLOADED && envelope.lastRefusal !== undefined;
+      // A cancel's copies in a stall use none, and without another the order would trade until the cancel's expiry.
+      const isCounted = !(envelope.bundle.isCancelOnly && refusal.credit?.cancelUnits === 0);
+      const hasRetried = error.code === ErrorCode.OVERLOADED && isCounted && envelope.hasCountedRefusal;
+      envelope.hasCountedRefusal ||= isCounted;
       envelope.retryAtMs = hasRetried ? Infinity : Date.now() + error.retryAfterMs;
       envelope.waitStartMs = Infinity;
       envelope.lastRefusal = error;

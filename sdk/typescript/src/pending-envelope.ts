@@ -29,6 +29,8 @@ export interface PendingEnvelope extends EnvelopeLocation, Wait {
   isSkipped?: boolean;
   hasWrongEpoch?: boolean;
   lastRefusal?: Error;
+  /** Set after any refusal but that of only cancels by a gateway that takes none. */
+  hasCountedRefusal?: boolean;
   hasExpiryCheck?: boolean;
   /** The batch from which a gateway has omitted the outcome. */
   omittedBatch?: bigint;

@@ -216,6 +216,24 @@ test("a refusal frees no slot while a copy at a lost gateway can be cut", async 
   assert.equal(new Set(refusedIds).size, 1);
 });
 
+test("refusals in a stall use no retry of a cancel", async (context) => {
+  const stallRefusalCount = 3;
+  let copyCount = 0;
+  const editReply: ProxyFault["editReply"] = (message) => {
+    const { body } = message;
+    if (body.case === "settledBatch" && copyCount <= stallRefusalCount) {
+      body.value.traders = [];
+    } else if (body.case === "acknowledgments") {
+      copyCount++;
+      const refusal = { envelopeIds: body.value.envelopeIds, error: { code: ErrorCode.OVERLOADED }, credit: {} };
+      if (copyCount <= stallRefusalCount) message.body = { case: "refusal", value: create(RefusalSchema, refusal) };
+    }
+  };
+  const client = await connectClient(context, { gateways: [await startProxyGateway(context, { editReply })] });
+  await client.submit({ kind: "cancelAll" }).acknowledged;
+  assert.equal(copyCount, stallRefusalCount + 1);
+});
+
 test("a refused envelope is not sent again after a later one", async (context) => {
   const answeredIds: string[] = [];
   const [refused, hidden] = [new Deferred<void>(), new Deferred<void>()];
