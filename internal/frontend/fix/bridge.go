@@ -204,6 +204,7 @@ func (b *bridge) connectAndServe(ctx context.Context, env environment) (err erro
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stopBackground()
+	b.loadOpenedBatches(background)
 	workers.Go(func() { b.finishStart(background, env) })
 	workers.Go(func() { b.retryCancels(background) })
 	workers.Go(func() { b.journal.flushPeriodically(background) })

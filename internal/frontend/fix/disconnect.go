@@ -33,6 +33,9 @@ var errDisconnected = errors.New("the FIX connection ended before the request wa
 type abandonedOrders struct {
 	// lastID is at least the OrderID of each, and below that of any later order. The journal's mutex guards it.
 	lastID uint64
+	// openedBatches has the OpenedBatch of the trader's open orders at the start, by client order ID. It is nil once the
+	// session has opened. The journal's mutex guards it.
+	openedBatches map[uint64]uint64
 	// mutex is also held while a request is enqueued, so that no cancel follows the quote that takes its ID.
 	mutex sync.Mutex
 	// cancels has, by OrderID, the last cancel that is not known to have failed.
@@ -77,6 +80,34 @@ func (a *abandonedOrders) listOrders(s *state) (orders []*order) {
 	return orders
 }
 
+// hasUnappliedOpening reports whether cancel would close an order whose opening s lacks. That may be another client's
+// replacement, which keeps the client order ID.
+func (a *abandonedOrders) hasUnappliedOpening(s *state, cancel *request) bool {
+	return a.openedBatches != nil && slices.ContainsFunc(cancel.listTargetIDs(), func(targetID uint64) bool {
+		return a.openedBatches[s.Orders[targetID].ClientOrderID] > *s.Batch
+	})
+}
+
+// loadOpenedBatches precedes the first cancel of a start. If the read fails, no cancel waits for the replay.
+func (b *bridge) loadOpenedBatches(ctx context.Context) {
+	if !b.CancelOnDisconnect || b.isFirstStart {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	open, err := b.client.GetOpenOrders(ctx, b.Trader.ID)
+	if err != nil {
+		b.Logger.Warn("cannot list the open orders, so the start may cancel one that another client has replaced", "error", err)
+		return
+	}
+	b.journal.mutex.Lock()
+	defer b.journal.mutex.Unlock()
+	b.abandoned.openedBatches = map[uint64]uint64{}
+	for _, listed := range open.Orders {
+		b.abandoned.openedBatches[listed.Order.ClientOrderId] = listed.OpenedBatch
+	}
+}
+
 // sendCancels passes enqueue the cancels that are due, until it fails. A tag is the negated OrderID. It returns the
 // number of abandoned orders that are open or pending.
 func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue func(tag int64, operations []client.Operation) error) int {
@@ -92,7 +123,7 @@ func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue f
 		orders := a.listOrders(s)
 		for _, o := range orders {
 			cancel := s.newCancel(o)
-			if cancel == nil {
+			if cancel == nil || a.hasUnappliedOpening(s, cancel) {
 				continue
 			}
 			// A cancel may have overtaken the version that has opened since.

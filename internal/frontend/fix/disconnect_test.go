@@ -3,10 +3,12 @@ package fix
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
 // newAbandoningBridge has the open order 1, whose cancel a restart has lost, and the pending order 2.
@@ -46,4 +48,28 @@ func TestAbandonedOrdersAreCancelledUntilTheyClose(t *testing.T) {
 	opening := encodeRecords(h.newRequestRecord(h.unsettled[0].operations[0]), newOpening(2))
 	b.commitOutcome(func(*state) *entry { return &entry{Batch: new(uint64(2)), Records: opening} })
 	require.Equal(t, []string{"cancel 2"}, sendCancels(secondRepeatBatch), "the cancel has overtaken the order")
+}
+
+func TestStartSparesAnOrderThatAnotherClientHasReplaced(t *testing.T) {
+	runDefaultModel(t, func(t *testing.T, m *model) {
+		m.options.CancelOnDisconnect = true
+		p := m.startListening(memoryfs.New())
+		p.expectReports(modelOrder+"A", "150=0")
+		replacement := client.Order(m.exchange.ListOpenOrders(modelTrader)[0].Order)
+		p.expectReports(modelOrder+"B", "150=0")
+		disk := p.kill()
+		replacement.Price = 85
+		_, err := m.other.Execute(t.Context(), modelTrader, client.NewReplaceOrder(replacement.ClientOrderID, replacement))
+		require.NoError(t, err)
+
+		m.limits.settlementDelay.Store(int64(2 * settlementTime))
+		p = m.startProcess(disk)
+		time.Sleep(settlementTime)
+		m.limits.settlementDelay.Store(0)
+		openPrices := m.listOpenPrices()
+		<-p.listening
+		require.Equal(t, []int64{85}, openPrices, "the other order does not wait for the replay")
+		time.Sleep(settlementTime)
+		require.Equal(t, []int64{85}, m.listOpenPrices())
+	})
 }

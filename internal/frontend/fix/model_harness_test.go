@@ -87,6 +87,8 @@ type clientLimits struct {
 	quotaSlots atomic.Int64
 	// readDelay delays each read of a market or of the catalog.
 	readDelay atomic.Int64
+	// settlementDelay delays each call of OnSettlement.
+	settlementDelay atomic.Int64
 }
 
 type limitedClient struct {
@@ -147,6 +149,12 @@ func (m *model) startProcess(disk *memoryfs.Disk) *process {
 	p := &process{model: m, disk: disk, bridge: newBridge(m.options, owned), listening: make(chan struct{}), terminate: terminate}
 	p.bridge.watchdog.timeout = min(p.bridge.watchdog.timeout, m.diskTimeout)
 	dial := func(_ context.Context, config client.Config) (exchange, error) {
+		if onSettlement := config.OnSettlement; onSettlement != nil {
+			config.OnSettlement = func(settlement *client.Settlement) {
+				time.Sleep(time.Duration(m.limits.settlementDelay.Load()))
+				onSettlement(settlement)
+			}
+		}
 		sdk := &limitedClient{Client: m.exchange.Dial(config), limits: &m.limits, onEnvelope: config.OnEnvelope}
 		p.sdk.CompareAndSwap(nil, sdk.Client)
 		return sdk, nil

@@ -80,7 +80,7 @@ func (b *bridge) finishStart(ctx context.Context, env environment) {
 	b.commitOutcome(func(s *state) *entry {
 		e := &entry{TimeMS: time.Now().UnixMilli(), OpenedSession: &opened, BarrierID: s.chooseBarrierID()}
 		fencedID = e.BarrierID
-		b.abandoned.lastID = min(b.abandoned.lastID, e.BarrierID)
+		b.abandoned.lastID, b.abandoned.openedBatches = min(b.abandoned.lastID, e.BarrierID), nil
 		return e
 	})
 	close(b.opened)
