@@ -85,8 +85,10 @@ func (m *model) listOpenPrices() (prices []int64) {
 type clientLimits struct {
 	// A submission of more than quotaSlots operations ends as over_quota, as for a throttled trader.
 	quotaSlots atomic.Int64
-	// readDelay delays each read of a market.
+	// readDelay delays each read of a market or of the catalog.
 	readDelay atomic.Int64
+	// settlementDelay delays each call of OnSettlement.
+	settlementDelay atomic.Int64
 }
 
 type limitedClient struct {
@@ -107,12 +109,21 @@ func (c *limitedClient) Enqueue(trader client.TraderID, tag int64, operations ..
 	return nil
 }
 
-func (c *limitedClient) GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error) {
+func (c *limitedClient) delayRead(ctx context.Context) {
 	select {
 	case <-time.After(time.Duration(c.limits.readDelay.Load())):
 	case <-ctx.Done():
 	case <-c.Done():
 	}
+}
+
+func (c *limitedClient) GetCatalog(ctx context.Context) (*client.Catalog, error) {
+	c.delayRead(ctx)
+	return c.Client.GetCatalog(ctx)
+}
+
+func (c *limitedClient) GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error) {
+	c.delayRead(ctx)
 	return c.Client.GetMarketPrivately(ctx, instrument)
 }
 
@@ -138,6 +149,12 @@ func (m *model) startProcess(disk *memoryfs.Disk) *process {
 	p := &process{model: m, disk: disk, bridge: newBridge(m.options, owned), listening: make(chan struct{}), terminate: terminate}
 	p.bridge.watchdog.timeout = min(p.bridge.watchdog.timeout, m.diskTimeout)
 	dial := func(_ context.Context, config client.Config) (exchange, error) {
+		if onSettlement := config.OnSettlement; onSettlement != nil {
+			config.OnSettlement = func(settlement *client.Settlement) {
+				time.Sleep(time.Duration(m.limits.settlementDelay.Load()))
+				onSettlement(settlement)
+			}
+		}
 		sdk := &limitedClient{Client: m.exchange.Dial(config), limits: &m.limits, onEnvelope: config.OnEnvelope}
 		p.sdk.CompareAndSwap(nil, sdk.Client)
 		return sdk, nil
