@@ -18,7 +18,7 @@ func TestRejectedCancelLeavesAnotherClientsReplacementOpen(t *testing.T) {
 	runDefaultModel(t, func(t *testing.T, m *model) {
 		p := m.startListening(memoryfs.New())
 		p.expectReports(modelOrder+"A", "150=0")
-		replacement := client.Order(m.exchange.ListOpenOrders(modelTrader)[0].Order)
+		replacement := m.exchange.ListOpenOrders(modelTrader)[0].Order
 		replacement.Price--
 		require.NoError(t, m.other.Enqueue(modelTrader, 0, client.NewReplaceOrder(replacement.ClientOrderID, replacement)))
 		require.Nil(t, p.send("35=F 11=B 41=A"))

@@ -55,7 +55,7 @@ func TestStartSparesAnOrderThatAnotherClientHasReplaced(t *testing.T) {
 		m.options.CancelOnDisconnect = true
 		p := m.startListening(memoryfs.New())
 		p.expectReports(modelOrder+"A", "150=0")
-		replacement := client.Order(m.exchange.ListOpenOrders(modelTrader)[0].Order)
+		replacement := m.exchange.ListOpenOrders(modelTrader)[0].Order
 		p.expectReports(modelOrder+"B", "150=0")
 		disk := p.kill()
 		replacement.Price = 85
