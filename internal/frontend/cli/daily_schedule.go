@@ -25,6 +25,8 @@ type dailyTransition struct {
 	// clock is the wall-clock time since midnight.
 	clock time.Duration
 	phase client.Phase
+	// argumentIndex is the transition's index on the command line.
+	argumentIndex int
 }
 
 // dailySchedule repeats transitions on trading days. Its dates and wall-clock times are represented in UTC, whose days have equal lengths.
@@ -48,9 +50,18 @@ func (s *dailySchedule) isHoliday(date time.Time) bool {
 	return slices.ContainsFunc(s.holidays, date.Equal)
 }
 
+func isWeekend(date time.Time) bool {
+	return date.Weekday() == time.Saturday || date.Weekday() == time.Sunday
+}
+
 func (s *dailySchedule) isTradingDay(date time.Time) bool {
-	isWeekend := date.Weekday() == time.Saturday || date.Weekday() == time.Sunday
-	return (s.hasWeekends || !isWeekend) && !s.isHoliday(date)
+	return (s.hasWeekends || !isWeekend(date)) && !s.isHoliday(date)
+}
+
+// findDate returns the date of instant in the schedule's zone.
+func (s *dailySchedule) findDate(instant time.Time) time.Time {
+	year, month, day := instant.In(s.zone).Date()
+	return time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
 }
 
 // hasSeveralPhases is false for a schedule such as 13:00=closed, which says nothing about the time before.
@@ -59,18 +70,39 @@ func (s *dailySchedule) hasSeveralPhases() bool {
 }
 
 // countOvernightTransitions returns how many of a day's first transitions belong to a session that has opened on the day before.
-func (s *dailySchedule) countOvernightTransitions() int {
-	isClose := func(candidate dailyTransition) bool { return candidate.phase == client.PhaseClosed }
-	if isClose(s.transitions[len(s.transitions)-1]) {
-		return 0
+// A daily break has the same times as such a session, so only a close that is given after its opening counts as overnight.
+func (s *dailySchedule) countOvernightTransitions() (int, error) {
+	closeIndex, last := findTransition(s.transitions, client.PhaseClosed), s.transitions[len(s.transitions)-1]
+	if closeIndex < 0 || last.phase == client.PhaseClosed {
+		return 0, nil
 	}
-	return slices.IndexFunc(s.transitions, isClose) + 1
+	// A call that waits for the next day's opening leaves that day's trading where it is.
+	if findTransition(s.transitions[:closeIndex], client.PhaseContinuous) >= 0 && last.phase == client.PhaseCall {
+		return 0, nil
+	}
+	firstClose := s.transitions[closeIndex]
+	if firstClose.argumentIndex > last.argumentIndex {
+		return closeIndex + 1, nil
+	}
+	if !s.hasWeekends && len(s.listDayStarts(0, isWeekend)) > 0 {
+		return 0, fmt.Errorf("the close at %s may end a session of the day before, or start a break, which differ on weekends; nothing was sent. "+
+			"Give a session's opening before its close, or add --weekends for a daily break", s.today.Add(firstClose.clock).Format(time.TimeOnly))
+	}
+	return 0, nil
+}
+
+// findTransition returns the index of the first of transitions to phase, or -1.
+func findTransition(transitions []dailyTransition, phase client.Phase) int {
+	return slices.IndexFunc(transitions, func(candidate dailyTransition) bool { return candidate.phase == phase })
 }
 
 // expandTransitions returns the transitions of every trading day, including past ones, in any order. A session belongs to the day on
 // which it opens, and has no transition on a holiday. It fails if a change of the zone's offset skips or repeats a time after now.
 func (s *dailySchedule) expandTransitions(now time.Time) (expanded []transition, err error) {
-	overnightCount := s.countOvernightTransitions()
+	overnightCount, err := s.countOvernightTransitions()
+	if err != nil {
+		return nil, err
+	}
 	for offset := -pastDayCount; offset < s.dayCount; offset++ {
 		tradingDay := s.today.AddDate(0, 0, offset)
 		for index, daily := range s.transitions {

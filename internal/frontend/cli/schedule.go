@@ -115,14 +115,19 @@ func findReplacementStart(transitions []transition, daily *dailySchedule, now ti
 	if !state.nextChange.IsZero() && daily.hasSeveralPhases() {
 		starts = append(starts, state.nextChange)
 	}
-	for _, start := range daily.listDayStarts(0, func(date time.Time) bool { return !daily.isTradingDay(date) }) {
+	// A single phase, such as an early close, says nothing about weekends.
+	isClosedDay := func(date time.Time) bool {
+		return daily.isHoliday(date) || daily.hasSeveralPhases() && !daily.isTradingDay(date)
+	}
+	for _, start := range daily.listDayStarts(0, isClosedDay) {
 		if !start.After(now) {
 			start = state.earliestStart
 		}
 		if state.isClosed && state.nextChange.After(start) {
 			start = state.nextChange
 		}
-		if (!state.isClosed || !state.nextChange.IsZero()) && findPhase(transitions, start) == client.PhaseClosed {
+		mayBeOpen := (!state.isClosed || !state.nextChange.IsZero()) && isClosedDay(daily.findDate(start))
+		if mayBeOpen && findPhase(transitions, start) == client.PhaseClosed {
 			starts = append(starts, start)
 		}
 	}
@@ -154,7 +159,7 @@ func (c *scheduleCommand) listTransitions(now time.Time) (transitions []transiti
 	if err := errors.Join(err, protocol.CheckRange("calendar", c.Calendar, 1, protocol.MaxCalendars)); err != nil {
 		return nil, nil, err
 	}
-	for _, text := range c.Transitions {
+	for index, text := range c.Transitions {
 		timeText, phaseText, _ := strings.Cut(text, "=")
 		var phase client.Phase
 		start, clock, err := parseScheduleTime(timeText, now)
@@ -162,7 +167,7 @@ func (c *scheduleCommand) listTransitions(now time.Time) (transitions []transiti
 			return nil, nil, fmt.Errorf("transition %.64q: %w", text, err)
 		}
 		if start.IsZero() {
-			daily.addTransition(dailyTransition{clock, phase})
+			daily.addTransition(dailyTransition{clock, phase, index})
 		} else {
 			transitions = append(transitions, transition{start, phase})
 		}
@@ -196,8 +201,8 @@ func (c *scheduleCommand) newDailySchedule(now time.Time) (*dailySchedule, error
 	if err != nil {
 		return nil, fmt.Errorf("--zone is %.64q, expected a name such as America/New_York", c.Zone)
 	}
-	year, month, day := now.In(zone).Date()
-	daily := &dailySchedule{zone: zone, today: time.Date(year, month, day, 0, 0, 0, 0, time.UTC), dayCount: c.Days, hasWeekends: c.Weekends}
+	daily := &dailySchedule{zone: zone, dayCount: c.Days, hasWeekends: c.Weekends}
+	daily.today = daily.findDate(now)
 	for _, text := range c.Holiday {
 		holiday, err := time.Parse(time.DateOnly, text)
 		if err != nil {

@@ -36,6 +36,7 @@ func TestScheduleExpandsZonesAndHolidays(t *testing.T) {
 		`phase is "open"`:         func(c *scheduleCommand) { c.Transitions = []string{"09:30=open"} },
 		`time is "2029`:           func(c *scheduleCommand) { c.Transitions = []string{"2029-01-01T00:00:00Z=call"} },
 		"no time is a daily one":  func(c *scheduleCommand) { c.Transitions = []string{"+1m=call"} },
+		"16:00:00 may end":        func(c *scheduleCommand) { c.Transitions = []string{"16:00=closed", "20:00=continuous"} },
 		"two transitions":         func(c *scheduleCommand) { c.Transitions = []string{"16:00=call", "16:00:00=closed"} },
 	} {
 		invalid := command
@@ -127,6 +128,22 @@ func TestScheduleReplacesWhatItDescribes(t *testing.T) {
 		"a single daily time": func(s *scheduledCalendar) {
 			s.runCommand("05 08:00", "13:00=closed", 1)
 			s.expectPhases("05 12:00=continuous", "05 13:00=closed")
+		},
+		"a single daily time over a weekend": func(s *scheduledCalendar) {
+			s.runCommand("10 12:00", "13:00=closed", 2)
+			s.expectPhases("11 12:00=continuous", "11 13:00=closed")
+		},
+		"a call from each evening until the opening": func(s *scheduledCalendar) {
+			s.runCommand("04 08:00", "09:30=continuous 16:00=closed 18:00=call", 28)
+			s.expectPhases("04 12:00=continuous", "04 19:00=call", "09 12:00=call", "11 12:00=continuous")
+		},
+		"the same call, given first": func(s *scheduledCalendar) {
+			s.runCommand("04 08:00", "18:00=call 09:30=continuous 16:00=closed", 28)
+			s.expectPhases("04 12:00=continuous", "09 12:00=call", "11 12:00=continuous")
+		},
+		"a break for one day": func(s *scheduledCalendar) {
+			s.runCommand("05 12:00", "13:00=closed 13:30=continuous", 1)
+			s.expectPhases("05 12:59=continuous", "05 13:00=closed", "05 13:30=continuous", "06 14:00=continuous")
 		},
 		"an overnight session before a weekend": func(s *scheduledCalendar) {
 			s.runCommand("07 18:00", overnight, 28)

@@ -28,11 +28,12 @@ func (b *bridge) runIntercepted(ctx context.Context, t *testing.T) *bridge {
 	address := clustertest.FindFreeAddress(t)
 	endpoint, err := listener.NewEndpoint(address, testToken, "", "")
 	require.NoError(t, err)
+	seenCuts := &SeenCutStore{directory: t.TempDir(), fileName: "bridge", logger: slog.Default()}
 	result := make(chan error)
 	go func() {
 		result <- Run(ctx, Options{
 			Network: b.cluster.Network(), Trader: client.Trader{ID: 1, Key: protocoltest.DeriveKey("trader", 1)},
-			Endpoint: endpoint, Token: testToken, Logger: slog.New(slog.DiscardHandler),
+			Endpoint: endpoint, SeenCuts: seenCuts, Token: testToken, Logger: slog.New(slog.DiscardHandler),
 		})
 	}()
 	t.Cleanup(func() { require.NoError(t, <-result) })
