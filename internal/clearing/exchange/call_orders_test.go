@@ -58,6 +58,25 @@ func TestCallOrderTakesPartInExactlyOneAuction(t *testing.T) {
 	}
 }
 
+// Bug 3626.
+func TestOverdueCallKeepsItsAuctionDuringTheCalendarsNextCall(t *testing.T) {
+	const openingEnd, closingStart, closingEnd = 6, 9, 20
+	h := newHarness(t)
+	h.expectResults("ok ok ok ok ok", 0, setMarket(protocol.SettingCalendar, 1), schedulePhase(2, call),
+		schedulePhase(openingEnd, continuous), schedulePhase(closingStart, call), schedulePhase(closingEnd, closed))
+	h.submit(1, placeCallOrder(openingEnd, 1, 2, sell, 1000))
+	h.expectResults("ok", 2, placeCallOrder(openingEnd, 2, 4, buy, 600))
+	h.expectResults("ok", 0, setHalt(true))
+	for h.exchange.Header().Batch <= closingStart {
+		h.clearBatch()
+	}
+	h.expectResults("ok", 0, setHalt(false))
+	h.clearBatch()
+	h.expectCallEnd("{Price:100 Volume:600 LotsBetweenTraders:600 IsOfficialClose:false}")
+	h.expectResults("invalid_time ok", 2, placeCallOrder(openingEnd, 3, 4, buy, 1), placeCallOrder(closingEnd, 4, 4, buy, 1))
+	require.Equal(t, []uint64{4}, h.listOpenOrderIDs())
+}
+
 func TestCallOrderNamesTheRunningCall(t *testing.T) {
 	h := newHarness(t)
 	h.expectResults("invalid_time", 1, placeCallOrder(20, 1, 2, buy, 1))

@@ -28,6 +28,9 @@ func (b *Batch) UpdatePhases(handleDueCall func(protocol.InstrumentID)) (changed
 	for id := range protocol.InstrumentID(len(b.Instruments)) {
 		settings := b.Instruments[id].Settings
 		phase := b.Calendars.FindPhase(&settings.PhaseSettings, timeMS)
+		if b.Version >= protocol.Rules6 && isNextCall(settings, phase, timeMS) {
+			phase.Phase = settings.NextPhase
+		}
 		if settings.Phase == protocol.PhaseCall && phase.Phase != protocol.PhaseCall {
 			phase = protocol.MarketPhase{Phase: protocol.PhaseCall, NextPhase: phase.Phase, PhaseEndMS: timeMS}
 			if settings.PhaseEndMS != 0 {
@@ -48,6 +51,12 @@ func (b *Batch) UpdatePhases(handleDueCall func(protocol.InstrumentID)) (changed
 		}
 	}
 	return changed
+}
+
+// isNextCall reports whether the calendar has scheduled another call while that of settings is overdue. Only CallUntilMS prolongs an overdue call.
+func isNextCall(settings *protocol.MarketSettings, scheduled protocol.MarketPhase, timeMS int64) bool {
+	isOverdue := settings.Phase == protocol.PhaseCall && settings.PhaseEndMS != 0 && settings.PhaseEndMS <= timeMS && settings.CallUntilMS <= timeMS
+	return isOverdue && scheduled.Phase == protocol.PhaseCall && scheduled.PhaseEndMS != settings.PhaseEndMS
 }
 
 // IsCollecting reports whether id is in a call that the running batch does not end.

@@ -91,10 +91,16 @@ func (m *Model) updatePhase(b *book) (isCallDue bool) {
 		}
 		return true
 	}
-	b.phase = protocol.MarketPhase{Phase: steps[0].Phase}
+	scheduled := protocol.MarketPhase{Phase: steps[0].Phase}
 	if index := slices.IndexFunc(steps, func(step protocol.PhaseTransition) bool { return step.Phase != steps[0].Phase }); index > 0 {
-		b.phase.NextPhase, b.phase.PhaseEndMS = steps[index].Phase, steps[index].TimeMS
+		scheduled.NextPhase, scheduled.PhaseEndMS = steps[index].Phase, steps[index].TimeMS
 	}
+	// The calendar's next call waits for the auction of an overdue one.
+	isProlonged := b.settings[protocol.SettingCallUntilMS] > m.timeMS
+	if m.hasRules6() && b.isInCall() && m.isDue(b.phase.PhaseEndMS) && !isProlonged && scheduled.PhaseEndMS != b.phase.PhaseEndMS {
+		return true
+	}
+	b.phase = scheduled
 	if b.isInCall() {
 		b.band.ReopeningTimeMS = 0
 	}
