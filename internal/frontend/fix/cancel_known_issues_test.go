@@ -29,3 +29,17 @@ func TestRejectedCancelLeavesAnotherClientsReplacementOpen(t *testing.T) {
 		})
 	})
 }
+
+func TestMassCancelThatWasQueuedDuringARestartClosesEarlierOrders(t *testing.T) {
+	runDefaultModel(t, func(t *testing.T, m *model) {
+		p := m.startListening(memoryfs.New())
+		p.expectReports(modelOrder+"A", "150=0")
+		disk, queuedTime := p.kill(), time.Now()
+		time.Sleep(time.Second)
+		rejection := m.startListening(disk).send(markResent("35=q 11=M 530=7", queuedTime))
+		time.Sleep(time.Second)
+		knownissue.ExpectFailure(t, 3617, func(t testing.TB) {
+			require.Empty(t, m.exchange.ListOpenOrders(modelTrader), "rejection: %v", rejection)
+		})
+	})
+}

@@ -173,6 +173,7 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 
 	c := startConnection(s, scanner, &a.Config)
 	current := newSession(&a.Config, c.addRound)
+	current.hasInputEnded = c.hasInputEnded.Load
 	if a.PrepareRequest != nil {
 		current.prepareRequest = func(request Message, arrivalTime time.Time) { current.waitForPreparation(ctx, c, request, arrivalTime) }
 	}

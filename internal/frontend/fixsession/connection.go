@@ -46,6 +46,8 @@ type connection struct {
 	flushed, written chan struct{}
 	// urgentCount counts the urgent messages that the session has not taken, and the end of the input.
 	urgentCount atomic.Int32
+	// hasInputEnded is set before incoming is closed, while it may still hold messages.
+	hasInputEnded atomic.Bool
 	// reportClosing calls Config.OnClosing once.
 	reportClosing func()
 }
@@ -84,6 +86,7 @@ func (c *connection) readMessages(scanner *bufio.Scanner, config *Config) {
 		wasGarbled = err != nil
 	}
 	c.readErr = scanner.Err()
+	c.hasInputEnded.Store(true)
 	c.urgentCount.Add(1)
 	c.reportClosing()
 }

@@ -85,3 +85,36 @@ func TestManyReportsAreConfirmedWithoutADelay(t *testing.T) {
 		require.Zero(t, time.Since(start))
 	})
 }
+
+// slowReadApplication needs readTime for each stored message, and signals a disconnect.
+type slowReadApplication struct {
+	Application
+	readTime     time.Duration
+	disconnected chan struct{}
+}
+
+func (a *slowReadApplication) ReadMessage(sequence int) ([]byte, error) {
+	time.Sleep(a.readTime)
+	return a.Application.ReadMessage(sequence)
+}
+
+func (a *slowReadApplication) HandleDisconnect() { close(a.disconnected) }
+
+// Bug 3640.
+func TestResendEndsWithItsConnection(t *testing.T) {
+	const reportCount, readTime = 1000, 50 * time.Millisecond
+	application := &slowReadApplication{readTime: readTime}
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		h.application.queuedIDs = slices.Repeat([]string{"A"}, reportCount)
+		initiator := h.logOn()
+		initiator.RunScript(strings.Repeat("< 35=9;", reportCount) + "> 35=2 7=1 16=0")
+		time.Sleep(time.Second)
+		closedAt := time.Now()
+		initiator.Close()
+		<-application.disconnected
+		require.LessOrEqual(t, time.Since(closedAt), 2*readTime)
+	}, func(config *Config) {
+		application.Application, application.disconnected = config.Application, make(chan struct{})
+		config.Application = application
+	})
+}

@@ -21,6 +21,8 @@ type sender struct {
 	*Config
 	addRound     func(round)
 	lastSendTime time.Time
+	// hasInputEnded is nil without a connection.
+	hasInputEnded func() bool
 	// logonRoute addresses the messages that have no route of their own.
 	logonRoute []Field
 	// maxMessageBytes is the initiator's MaxMessageSize (383), or 0.
@@ -159,9 +161,13 @@ func (s *sender) answerResendRequest(m Message) rejection {
 }
 
 // resendMessages replaces each run of session-level messages, other than Reject, with one gap fill.
+// It ends with the connection, because its reads would delay Application.HandleDisconnect.
 func (s *sender) resendMessages(first, last int) {
 	gapStart := first
 	for sequence := first; sequence <= last; sequence++ {
+		if s.err != nil || s.hasInputEnded != nil && s.hasInputEnded() {
+			return
+		}
 		encoded, readErr := s.Application.ReadMessage(sequence)
 		stored, err := parseMessage(encoded)
 		if err := cmp.Or(readErr, err); err != nil {
