@@ -83,7 +83,12 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	}
 	submittedIndex := envelope.GetSubmittedRange().EndIndex
 	if isCancelOnly {
-		envelope.submissions.addCancelRange(OperationRange{submittedIndex, submittedIndex + len(operations)})
+		ranges, submitted := &envelope.submissions, OperationRange{submittedIndex, submittedIndex + len(operations)}
+		ranges.cancelRanges = appendRange(ranges.cancelRanges, submitted)
+		if slices.ContainsFunc(operations, isOrderCancel) {
+			ranges.orderCancelRanges = appendRange(ranges.orderCancelRanges, submitted)
+			trader.quota.nextScanAt = time.Time{}
+		}
 	}
 	for i := range operations {
 		envelope.Body = operations[i].Append(envelope.Body)
@@ -111,6 +116,10 @@ func classifyOperations(operations []protocol.Operation) (isCancelOnly, hasLongK
 		hasLongKind = hasLongKind || operation.Kind != protocol.OperationPlaceOrder && operation.HasLongKind()
 	}
 	return isCancelOnly, hasLongKind
+}
+
+func isOrderCancel(operation protocol.Operation) bool {
+	return operation.Kind == protocol.OperationCancelOrder || operation.Kind == protocol.OperationCancelAll
 }
 
 // canAppend reports whether envelope is recent or lacks a connection and, with its padding, still fits the trader's quota after addedCount more operations.
@@ -252,10 +261,11 @@ func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	envelope.reserveQuota()
 }
 
-// isOverdue spares the cancels of a queue that holds while the quota admits earlier envelopes, so that a mass cancel completes.
+// isOverdue spares cancels while the quota admits earlier envelopes, if the queue holds or the estimate has delayed them.
 func (q *queue) isOverdue(envelope *Envelope, now time.Time) bool {
-	group := &envelope.groups.oldest
-	if q.holdsDuringOverload && envelope.CancelOnly && now.Sub(envelope.sender.quota.advancedAt) < deliveryTimeout {
+	group, window := &envelope.groups.oldest, &envelope.sender.quota
+	mayWait := q.holdsDuringOverload || now.Sub(window.limitedAt) < deliveryTimeout
+	if mayWait && envelope.CancelOnly && now.Sub(window.advancedAt) < deliveryTimeout {
 		return now.Sub(group.joinedAt) >= maxCancelDelay
 	}
 	return group.isOverdue(now)
@@ -303,21 +313,34 @@ func (q *queue) handleLackOfCredit(envelopes []*Envelope, now time.Time) {
 	}
 }
 
-// handleLackOfQuota takes one trader's envelopes, of which the first lacks quota. Of the orders before a cancel, it keeps
+// handleLackOfQuota takes one trader's envelopes, of which the first lacks quota. Of the orders before a cancel of orders, it keeps
 // only those that fit one batch together with the cancels. It also refuses the orders that are overdue behind cancels.
 func (q *queue) handleLackOfQuota(envelopes []*Envelope, now time.Time) {
-	freeSlots, lastCancelIndex := q.quotas.getQuota(&envelopes[0].sender.quota), -1
+	window := &envelopes[0].sender.quota
+	freeSlots := q.quotas.getQuota(window)
+	if freeSlots < q.quotas.resolveQuota(window.ownSlots) {
+		window.limitedAt = now
+	}
+	// Each acknowledgment and each refusal leads here, so a scan for each would be quadratic in len(envelopes).
+	if now.Before(window.nextScanAt) {
+		return
+	}
+	window.nextScanAt = now.Add(q.view.getBatchInterval() / retriesPerBatch)
+	hasCancel, lastCancelIndex := false, -1
 	for index, envelope := range envelopes {
 		if !envelope.hasCancelSubmission() {
 			continue
 		}
-		lastCancelIndex = index
+		hasCancel = true
+		if envelope.submissions.hasOrderCancel() {
+			lastCancelIndex = index
+		}
 		if envelope.CancelOnly {
 			freeSlots -= q.quotas.estimateEnvelope(envelope)
 		}
 	}
 	for index, envelope := range envelopes {
-		if lastCancelIndex < 0 || !envelope.isWaiting() || envelope.CancelOnly {
+		if !hasCancel || !envelope.isWaiting() || envelope.CancelOnly {
 			continue
 		}
 		freeSlots -= q.quotas.estimateEnvelope(envelope)

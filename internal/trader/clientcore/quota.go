@@ -29,6 +29,10 @@ type quotaWindow struct {
 	estimate    quotaEstimate
 	// advancedAt is when an envelope last left a queue that waited for the quota.
 	advancedAt time.Time
+	// limitedAt is when an envelope last lacked room while the estimate was below the quota.
+	limitedAt time.Time
+	// nextScanAt is when handleLackOfQuota examines the queue again. A new cancel clears it.
+	nextScanAt time.Time
 }
 
 // quotaLimiter applies the traders' quotas. It learns them at authentication, and reads those that limit a trader again.

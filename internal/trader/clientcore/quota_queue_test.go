@@ -121,3 +121,62 @@ func TestWithdrawOrdersRefusesOnlyUnsentOrdersUpToItsTag(t *testing.T) {
 	require.Equal(t, StatusRefused, sealed.Status)
 	require.Zero(t, h.countCopies(sealed))
 }
+
+func TestDeadManRenewalDoesNotDisplaceOrders(t *testing.T) {
+	const quotaSlots, envelopeCount = 32, 10
+	h := newQuotaHarness(t, quotaSlots)
+	var queued []*Envelope
+	for range envelopeCount {
+		queued = append(queued, h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, quotaSlots)...))
+	}
+	queued = append(queued, h.submitOperations(1, protocol.Operation{Kind: protocol.OperationSetDeadManSwitch}))
+	for batch := range uint64(envelopeCount) {
+		h.cutBatchWith(startBatch+1+batch, protocol.VerdictAdmitted)
+	}
+	for _, envelope := range queued {
+		require.NoError(t, envelope.Err)
+		require.Equal(t, 1, h.countCopies(envelope))
+	}
+}
+
+func TestCollisionsLeaveALightSenderItsRate(t *testing.T) {
+	const quotaSlots, slotsPerBatch = 256, 4
+	var estimate quotaEstimate
+	for batch := uint64(startBatch); batch < startBatch+60; batch += 2 {
+		estimate.observeAdmission(1, batch)
+		estimate.observeRejection(1, batch+1)
+		require.GreaterOrEqual(t, estimate.limitQuota(quotaSlots, batch+1), slotsPerBatch)
+	}
+	require.Equal(t, quotaSlots, estimate.limitQuota(quotaSlots, startBatch+72))
+}
+
+func TestRepeatedRejectionsLowerTheEstimateToOneSlot(t *testing.T) {
+	var estimate quotaEstimate
+	estimate.observeAdmission(256, startBatch)
+	for batch := uint64(startBatch + 1); batch < startBatch+7; batch++ {
+		estimate.observeAdmission(1, batch)
+		estimate.observeRejection(2, batch)
+	}
+	require.Equal(t, 1, estimate.limitQuota(256, startBatch+7))
+}
+
+func TestCancelsThatTheEstimateDelaysAreNotRefused(t *testing.T) {
+	const cancelCount = 100
+	h := newQuotaHarness(t, 256)
+	estimate := &h.core.roster.findTrader(1).quota.estimate
+	for batch := uint64(startBatch - 8); batch <= startBatch; batch++ {
+		estimate.observeRejection(1, batch)
+	}
+	var queued []*Envelope
+	for range cancelCount {
+		queued = append(queued, h.submitOperations(1, newCancelOrder(1)))
+	}
+	for batch := range uint64(20) {
+		h.advanceTime(500 * time.Millisecond)
+		h.cutBatchWith(startBatch+1+batch, protocol.VerdictAdmitted)
+	}
+	for _, envelope := range queued {
+		require.NoError(t, envelope.Err)
+		require.True(t, envelope.isAcknowledged())
+	}
+}

@@ -9,18 +9,26 @@ type submissionRanges struct {
 	withdrawals withdrawalList
 	// cancelRanges has the submissions that hold only cancels. Adjacent ones share a range.
 	cancelRanges []OperationRange
+	// orderCancelRanges has those of them with a cancel_order or a cancel_all.
+	orderCancelRanges []OperationRange
 	// exportedRanges has the submissions with a handle. That lists the versions so far, so no later version may have their operations.
 	exportedRanges []OperationRange
 	// isSplit is set once some of the submissions have been refused. The envelope then accepts no more operations.
 	isSplit bool
 }
 
-func (s *submissionRanges) addCancelRange(submitted OperationRange) {
-	if last := len(s.cancelRanges) - 1; last >= 0 && s.cancelRanges[last].EndIndex == submitted.FirstIndex {
-		s.cancelRanges[last].EndIndex = submitted.EndIndex
-		return
+// appendRange joins adjacent ranges.
+func appendRange(ranges []OperationRange, next OperationRange) []OperationRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].EndIndex == next.FirstIndex {
+		ranges[last].EndIndex = next.EndIndex
+		return ranges
 	}
-	s.cancelRanges = append(s.cancelRanges, submitted)
+	return append(ranges, next)
+}
+
+// hasOrderCancel is like hasCancel, but ignores submissions that only set the dead-man switch or use a session.
+func (s *submissionRanges) hasOrderCancel() bool {
+	return slices.ContainsFunc(s.orderCancelRanges, s.withdrawals.leavesOperationIn)
 }
 
 // hasCancel reports whether a submission of only cancels has not been withdrawn.

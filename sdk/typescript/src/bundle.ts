@@ -3,7 +3,7 @@ import { Deferred } from "./deferred.js";
 import { EnvelopeError, type FailureStatus } from "./errors.js";
 import { type EnvelopeLocation, formatHandle } from "./handle.js";
 import type { Network } from "./network.js";
-import { isCancel, type Operation } from "./operations.js";
+import { isCancel, isOrderCancel, type Operation } from "./operations.js";
 import { isLongKind } from "./packed-body.js";
 import type { Result } from "./result.js";
 import { type AppliedEnvelope, checkAmbiguity, extractResult } from "./submission.js";
@@ -91,6 +91,8 @@ export class Bundle {
 /** The operations of one submission, which `bundle` ends with at first. */
 export class BundlePart {
   readonly isCancelOnly: boolean;
+  /** Is false if the submission has an order, or only sets the dead-man switch or uses a session. */
+  readonly isOrderCancel: boolean;
   #firstIndex: number;
   #endIndex: number;
 
@@ -102,6 +104,7 @@ export class BundlePart {
     this.#firstIndex = bundle.operationCount - operations.length;
     this.#endIndex = bundle.operationCount;
     this.isCancelOnly = operations.every(isCancel);
+    this.isOrderCancel = this.isCancelOnly && operations.some(isOrderCancel);
     bundle.parts.push(this);
   }
 

@@ -234,6 +234,10 @@ export function isCancel(operation: Operation): boolean {
   return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch" || isSessionKind(operation);
 }
 
+export function isOrderCancel({ kind }: Operation): boolean {
+  return kind === "cancelOrder" || kind === "cancelAll";
+}
+
 export function isSessionKind({ kind }: Operation): boolean {
   return kind === "openSession" || kind === "sessionRequest";
 }

@@ -3,7 +3,7 @@ import { CreditAccount, computeSlots, computeUnits } from "./credit.js";
 import { LONG_SLOT_WEIGHT } from "./envelope.js";
 import { createReadOnlyKeyError, createUnavailableError } from "./errors.js";
 import { FlushSchedule } from "./flush-schedule.js";
-import { isCancel, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
+import { isCancel, isOrderCancel, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
 import { createQuotaError, QuotaWindow } from "./quota.js";
 import type { Session } from "./session.js";
 import type { SubkeyFetcher } from "./subkey-fetcher.js";
@@ -55,6 +55,10 @@ export class Queue {
   #isWaitingForQuota = false;
   /** When a bundle last left such a queue. */
   #advancedAtMs = -Infinity;
+  /** When a bundle last lacked room while the estimate was below the quota. */
+  #limitedAtMs = -Infinity;
+  /** When #handleLackOfQuota examines the queue again. A new cancel clears it. */
+  #nextScanAtMs = -Infinity;
 
   /** `sealBundle` charges `credit` and `quota`. */
   constructor(
@@ -101,6 +105,9 @@ export class Queue {
     }
     bundle.isOffline ||= !hasRoom && !isLate && !this.session.primary;
     bundle.addOperations(operations);
+    if (isCancelOnly && operations.some(isOrderCancel)) {
+      this.#nextScanAtMs = -Infinity;
+    }
     this.credit.queuedUnits += addedUnits;
     if (firstIndex < FLUSH_OPERATION_COUNT && bundle.operationCount >= FLUSH_OPERATION_COUNT) {
       this.#scheduleFlush(0);
@@ -243,10 +250,11 @@ export class Queue {
     }
   }
 
-  /** Spares the cancels of a queue that holds while the quota admits earlier bundles, so that a mass cancel completes. */
+  /** Spares cancels while the quota admits earlier bundles, if the queue holds or the estimate has delayed them. */
   #isOverdue(bundle: Bundle): boolean {
     const nowMs = readElapsedMs();
-    if (this.holdsDuringOverload && bundle.isCancelOnly && nowMs - this.#advancedAtMs < DELIVERY_TIMEOUT_MS) {
+    const mayWait = this.holdsDuringOverload || nowMs - this.#limitedAtMs < DELIVERY_TIMEOUT_MS;
+    if (mayWait && bundle.isCancelOnly && nowMs - this.#advancedAtMs < DELIVERY_TIMEOUT_MS) {
       return nowMs - bundle.joinedAtMs >= MAX_CANCEL_DELAY_MS;
     }
     return isUndeliverable(bundle);
@@ -303,11 +311,20 @@ export class Queue {
     if (!this.bundles[0] || this.quota.hasRoom(estimateBundle(this.bundles[0]))) {
       return;
     }
+    const nowMs = readElapsedMs();
     this.#isWaitingForQuota = true;
-    const lastCancelIndex = this.bundles.findLastIndex((bundle) => bundle.cancelParts.length > 0);
-    if (lastCancelIndex < 0) {
+    if (this.quota.isLimited) {
+      this.#limitedAtMs = nowMs;
+    }
+    // Each acknowledgment and each refusal leads here, so a scan for each would be quadratic in the queue's length.
+    if (nowMs < this.#nextScanAtMs) {
       return;
     }
+    this.#nextScanAtMs = nowMs + this.credit.intervalMs / RETRIES_PER_BATCH;
+    if (!this.bundles.some((bundle) => bundle.cancelParts.length > 0)) {
+      return;
+    }
+    const lastCancelIndex = this.bundles.findLastIndex((bundle) => bundle.parts.some((part) => part.isOrderCancel));
     const cancelSlots = this.bundles.reduce(
       (sum, bundle) => sum + (bundle.isCancelOnly ? estimateBundle(bundle) : 0),
       0,

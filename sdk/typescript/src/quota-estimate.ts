@@ -1,16 +1,20 @@
-/** An estimate holds for the minimum, and twice as long after each that it replaces. It then doubles with each batch. */
+/** An estimate holds for the minimum, or the maximum if it replaces a recent one. It then doubles with each batch. */
 const MIN_ESTIMATE_BATCHES = 4n;
-const MAX_ESTIMATE_BATCHES = 32n;
+const MAX_ESTIMATE_BATCHES = 8n;
+/** The estimate below which only the rejection of a size that no batch has just admitted lowers it. */
+const MIN_COLLISION_SLOTS = 16;
 
 /**
  * Bounds a trader's slots after a verdict of over_quota. A throttle, a reduction for withholding and the trader's other
  * clients all leave less than quota_slots, and only verdicts show by how much.
  */
 export class QuotaEstimate {
-  /** Is 0 without an estimate. Holds for #holdBatches after #rejectedBatch, the last cut with over_quota. */
+  /** Is 0 without an estimate. Holds until #holdEndBatch. */
   #slots = 0;
+  #holdEndBatch = 0n;
+  /** The last cut with over_quota, and the most that one cut has admitted since. */
   #rejectedBatch = 0n;
-  #holdBatches = 0n;
+  #peakSlots = 0;
   /** What the cut #admittedBatch has admitted of this client. */
   #admittedSlots = 0;
   #admittedBatch = 0n;
@@ -20,7 +24,7 @@ export class QuotaEstimate {
     if (this.#slots === 0) {
       return quotaSlots;
     }
-    const doublingCount = Math.max(Number(cutBatch - this.#rejectedBatch - this.#holdBatches), 0);
+    const doublingCount = Math.max(Number(cutBatch - this.#holdEndBatch), 0);
     return Math.min(quotaSlots, this.#slots * 2 ** doublingCount);
   }
 
@@ -32,6 +36,7 @@ export class QuotaEstimate {
   observeAdmission(slots: number, batch: bigint): void {
     this.#admittedSlots = (batch === this.#admittedBatch ? this.#admittedSlots : 0) + slots;
     this.#admittedBatch = batch;
+    this.#peakSlots = Math.max(this.#peakSlots, this.#admittedSlots);
     if (this.#slots !== 0) {
       this.#slots = Math.max(this.#slots, this.#admittedSlots);
     }
@@ -43,10 +48,17 @@ export class QuotaEstimate {
     if (this.#slots !== 0 && batch === this.#rejectedBatch) {
       return;
     }
-    const isRepeated = this.#slots !== 0 && batch <= this.#rejectedBatch + this.#holdBatches + MAX_ESTIMATE_BATCHES;
-    const holdBatches = isRepeated ? 2n * this.#holdBatches : MIN_ESTIMATE_BATCHES;
-    this.#slots = Math.max(this.#admittedSlots, Math.floor(this.limitQuota(slots, batch) / 2), 1);
+    // A small envelope says little about the quota, and nothing if its size was admitted: another client may have used the batch.
+    const isSizeAdmitted = slots <= this.#peakSlots;
+    const collisionSlots = this.limitQuota(MIN_COLLISION_SLOTS, batch);
+    const minSlots = isSizeAdmitted ? collisionSlots : Math.floor(collisionSlots / 2);
     this.#rejectedBatch = batch;
-    this.#holdBatches = holdBatches < MAX_ESTIMATE_BATCHES ? holdBatches : MAX_ESTIMATE_BATCHES;
+    this.#peakSlots = this.#admittedSlots;
+    if (isSizeAdmitted && this.limitQuota(Infinity, batch) <= MIN_COLLISION_SLOTS) {
+      return;
+    }
+    const isRepeated = this.#slots !== 0 && batch <= this.#holdEndBatch + MAX_ESTIMATE_BATCHES;
+    this.#slots = Math.max(this.#admittedSlots, Math.floor(this.limitQuota(slots, batch) / 2), minSlots, 1);
+    this.#holdEndBatch = batch + (isRepeated ? MAX_ESTIMATE_BATCHES : MIN_ESTIMATE_BATCHES);
   }
 }

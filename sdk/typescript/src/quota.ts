@@ -43,6 +43,11 @@ export class QuotaWindow {
     return this.estimate.limitQuota(this.#reportedSlots, this.session.view.cutBatch);
   }
 
+  /** Whether the estimate is below the reported quota. */
+  get isLimited(): boolean {
+    return this.slots < this.#reportedSlots;
+  }
+
   get #reportedSlots(): number {
     return this.#ownSlots || this.session.view.defaultQuotaSlots;
   }

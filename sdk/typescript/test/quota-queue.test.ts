@@ -23,11 +23,16 @@ const ORDER: Operation = {
   },
 };
 
-function createQueue(context: TestContext, reportedSlots: number) {
+function createQueue(
+  context: TestContext,
+  reportedSlots: number,
+  holdsDuringOverload = true,
+  intervalMs = INTERVAL_MS,
+) {
   let nowMs = 1000;
   context.mock.method(performance, "now", () => nowMs);
   context.mock.method(Date, "now", () => nowMs);
-  const parameters = { rules_version: 5, batch_interval_ms: INTERVAL_MS };
+  const parameters = { rules_version: 5, batch_interval_ms: intervalMs };
   const view = { defaultQuotaSlots: reportedSlots, cutBatch: 100n, parameters };
   let flush = () => {};
   const schedule = (_: number, callback: () => void) => {
@@ -36,10 +41,17 @@ function createQueue(context: TestContext, reportedSlots: number) {
   };
   const session = { view, primary: { checkRoundTrip() {} }, failover: { timers: { schedule } } };
   const sealed: Bundle[] = [];
-  const queue: Queue = new Queue(session as never, 1, {} as never, { checkNewBundle() {} } as never, true, (bundle) => {
-    queue.quota.usedSlots += computeSlots(bundle.operationCount);
-    sealed.push(bundle);
-  });
+  const queue: Queue = new Queue(
+    session as never,
+    1,
+    {} as never,
+    { checkNewBundle() {} } as never,
+    holdsDuringOverload,
+    (bundle) => {
+      queue.quota.usedSlots += computeSlots(bundle.operationCount);
+      sealed.push(bundle);
+    },
+  );
   context.mock.method(queue.credit, "checkBundle", () => undefined);
   context.mock.method(queue.schedule, "computeDelayMs", () => 1);
   context.mock.method(queue.quota, "checkSlots", (slots: number) =>
@@ -52,7 +64,7 @@ function createQueue(context: TestContext, reportedSlots: number) {
   /** Returns the bundles that were sealed for the batch. */
   const cutBatch = () => {
     flush();
-    nowMs += INTERVAL_MS;
+    nowMs += intervalMs;
     view.cutBatch++;
     queue.quota.usedSlots = 0;
     return sealed.splice(0);
@@ -101,4 +113,30 @@ test("cancels fit a quota that no gateway reports", (context) => {
   assert.equal(admittedCount, 100);
   view.cutBatch += 50n;
   assert.equal(queue.quota.slots, 8192);
+});
+
+test("a renewal of the dead-man switch does not displace orders", (context) => {
+  const { submit, cutBatch } = createQueue(context, 32);
+  Array.from({ length: 10 }, () => submit(ORDER, 32));
+  submit({ kind: "setDeadManSwitch" } as Operation, 1);
+  assert.equal(Array.from({ length: 11 }, cutBatch).flat().length, 11);
+});
+
+test("collisions leave a light sender its rate", (context) => {
+  const { estimate } = createQueue(context, 256).queue.quota;
+  for (let batch = 100n; batch < 160n; batch += 2n) {
+    estimate.observeAdmission(1, batch);
+    estimate.observeRejection(1, batch + 1n);
+    assert.ok(estimate.limitQuota(256, batch + 1n) >= 4);
+  }
+  assert.equal(estimate.limitQuota(256, 172n), 256);
+});
+
+test("cancels that the estimate delays are not refused", (context) => {
+  const { queue, submit, cutBatch } = createQueue(context, 256, false, 600);
+  for (let batch = 92n; batch <= 100n; batch++) {
+    queue.quota.estimate.observeRejection(1, batch);
+  }
+  Array.from({ length: 100 }, () => submit(CANCEL, 1));
+  assert.equal(Array.from({ length: 20 }, cutBatch).flat().length, 100);
 });
