@@ -28,3 +28,4 @@ If the first search finds nothing, the resolution calls `WaitForEarlierEnvelopes
 
 **Test.** `TestKeyedHandleWaitsForAPendingRetry` gets `expired` without the fix.
 The promise check kills each bridge within 4 s, so its client would wait for such an answer until the run ends. It now repeats the request with its key after 10 s, as it did after `expired`.
+A second reader found that this alone was weaker, since no negative answer was checked any more. So after the load, a bridge that is not killed must resolve each remaining keyed handle, to `applied` exactly if its request opened. Nobody else has read that addition.

@@ -93,3 +93,29 @@ func TestFormerVoterIsReleasedOnlyOnceAStoreHasWhatTheVotersHavePruned(t *testin
 	require.Empty(t, h.nodes[2].collectDetails().Shards)
 	require.NoError(t, reader.VerifyBatches(0, ledgerrpc.NewBatchPrefix(80)))
 }
+
+// Bug 3635: no segment that a replaced key has sealed, or seals now, has a valid seal.
+func TestReplacedProcessUploadsWhatTheVotersHavePrunedAndExits(t *testing.T) {
+	t.Parallel()
+	h, stores := newThreeNodeHarness(t, 0), []*memorystore.Store{{}, {}}
+	h.archivePolicy = archive.Policy{Stores: []objectstore.Store{stores[0], stores[1]}, IsSequential: true}
+	h.restartLedgers(2)
+	h.archivePolicy.RetainedBatches = 10
+	h.restartLedgers(0, 1)
+	h.settleBatches(180, recoveryTimeout)
+	h.startSuccessor(2, 2)
+	h.stopLedgers(2)
+	h.settleUntilPromoted()
+	h.RunFor(recoveryTimeout)
+	require.GreaterOrEqual(t, h.nodes[0].collectDetails().PrunedBatch, uint64(80))
+	for _, store := range stores {
+		store.Remove("results/0000/000000000041.segment")
+	}
+
+	h.archivePolicy.RetainedBatches = 0
+	h.restartLedgers(2)
+	h.settleBatches(5, recoveryTimeout)
+	h.waitUntilRetired(node.Ledger(2))
+	reader := archive.NewReader(h.Network, &objectstore.Group{Stores: h.archivePolicy.Stores, IsSequential: true})
+	require.NoError(t, reader.VerifyBatches(0, ledgerrpc.NewBatchPrefix(80)))
+}

@@ -32,6 +32,8 @@ type restAttempt struct {
 	server   string
 	quantity int64
 	isKeyed  bool
+	// isResolvedLast is set if the resolution followed every attempt with the key, and so covers them all.
+	isResolvedLast bool
 	// status is 0 without a reply.
 	status            int
 	reply, resolution restReply
@@ -81,6 +83,8 @@ func (a *restAttempt) checkReply(opening *restReply, report *Report) (mayHaveOpe
 			report.addViolation("REST resolution", "the handle of request %d from %s resolved to %+v, expected %+v", a.quantity, a.server, a.resolution, opening)
 		}
 		return true
+	case a.isResolvedLast && opening != nil:
+		report.addViolation("REST resolution", "the keyed handle of request %d from %s resolved to %+v, expected %+v", a.quantity, a.server, a.resolution, opening)
 	case a.status == 0, a.status == http.StatusGatewayTimeout:
 		return a.resolution.State == ""
 	case a.reply.Code == "idempotency_key_conflict", a.status != http.StatusUnprocessableEntity && a.status != http.StatusServiceUnavailable:

@@ -47,4 +47,7 @@ func TestEachRESTCheckFailsOnAMutatedRecord(t *testing.T) {
 		mutate(record)
 		require.Contains(t, listViolations(record), expectedCheck)
 	}
+	record := newRESTRecord()
+	record.attempts[1].resolution.State, record.attempts[1].isResolvedLast = "expired", true
+	require.Contains(t, listViolations(record), "REST resolution")
 }

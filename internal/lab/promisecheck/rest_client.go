@@ -23,14 +23,16 @@ import (
 )
 
 const (
-	restAsset       = "REST"
-	restToken       = "promise-check-token"
-	restWorkerCount = 16
+	restAsset            = "REST"
+	restToken            = "promise-check-token"
+	restWorkerCount      = 16
+	restTypeScriptServer = "typescript"
 	// Each process serves for one to two restProcessDuration before it is killed.
 	restProcessDuration = 2 * time.Second
 	restRetryInterval   = 20 * time.Millisecond
 	// A bridge denies a keyed request's effect only after a wait that outlasts its process. So after
-	// restKeyedResolutionTimeout, which exceeds an envelope's expiry, the client repeats the request with its key.
+	// restKeyedResolutionTimeout, which exceeds an envelope's expiry, the client repeats the request with its key,
+	// and leaves the handle to resolveKeyedHandles.
 	restKeyedResolutionTimeout = 10 * time.Second
 	// restPlainIDCount is small, so that replaces, cancels and duplicates find open orders.
 	restPlainIDCount = 8
@@ -80,7 +82,7 @@ func (r *runner) newRESTClient() (*restClient, error) {
 	servers := []restServer{{name: "bridge-0", arguments: bridge}, {name: "bridge-1", arguments: bridge}}
 	if r.options.TypeScript != "" {
 		driver := []string{"node", r.options.TypeScript, r.local.NetworkPath(), fmt.Sprint(id), hex.EncodeToString(keySeed[:])}
-		servers = append(servers, restServer{name: "typescript", arguments: driver})
+		servers = append(servers, restServer{name: restTypeScriptServer, arguments: driver})
 	}
 	for _, server := range servers {
 		var err error
@@ -116,8 +118,7 @@ func (c *restClient) tradeThroughKills(ctx context.Context) error {
 	return runConcurrently(c.servers, func(server restServer) (err error) {
 		defer cancel()
 		for err == nil && ctx.Err() == nil {
-			command := exec.Command(server.arguments[0], slices.Concat(server.arguments[1:], []string{server.address})...)
-			err = runUntilKilled(ctx, command, filepath.Join(c.directory, server.name+".log"), func(ctx context.Context) {
+			err = c.runServer(ctx, server, func(ctx context.Context) {
 				if connection := waitForConnection(ctx, server.address); connection != nil {
 					_ = connection.Close() // It only shows that the server listens.
 					waitForDuration(ctx, restProcessDuration+rand.N(restProcessDuration))
@@ -180,6 +181,38 @@ func (c *restClient) attemptRequest(ctx context.Context, server int, request res
 		c.attempts = append(c.attempts, attempt)
 	}
 	return attempt.status == http.StatusOK || attempt.status == http.StatusUnprocessableEntity || attempt.resolution.State == string(client.ResolvedApplied)
+}
+
+// resolveKeyedHandles resolves, through a bridge that is not killed meanwhile, the keyed handles that the kills have left unresolved.
+func (c *restClient) resolveKeyedHandles(ctx context.Context) error {
+	var unresolved []*restAttempt
+	for index := range c.attempts {
+		attempt := &c.attempts[index]
+		// The TypeScript SDK's handle covers only its own envelope.
+		if attempt.isKeyed && attempt.reply.Handle != "" && attempt.resolution.State == "" && attempt.server != restTypeScriptServer {
+			unresolved = append(unresolved, attempt)
+		}
+	}
+	var resolutionErr error
+	processErr := c.runServer(ctx, c.servers[0], func(ctx context.Context) {
+		resolutionErr = runConcurrently(unresolved, func(attempt *restAttempt) error {
+			for attempt.resolution.State == "" {
+				if !waitForDuration(ctx, restRetryInterval) {
+					return fmt.Errorf("resolve the handle of REST request %d: %w", attempt.quantity, ctx.Err())
+				}
+				_, attempt.resolution = c.sendRequest(ctx, 0, restRequest{method: http.MethodGet, path: "/v1/resolutions/" + attempt.reply.Handle})
+			}
+			attempt.isResolvedLast = true
+			return nil
+		})
+	})
+	return errors.Join(processErr, resolutionErr)
+}
+
+// runServer calls use while a process of server runs.
+func (c *restClient) runServer(ctx context.Context, server restServer, use func(context.Context)) error {
+	command := exec.Command(server.arguments[0], slices.Concat(server.arguments[1:], []string{server.address})...)
+	return runUntilKilled(ctx, command, filepath.Join(c.directory, server.name+".log"), use)
 }
 
 // sendRequest returns the status 0 without a whole reply.

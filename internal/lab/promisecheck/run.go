@@ -213,6 +213,9 @@ func (r *runner) drainSessions(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := r.rest.resolveKeyedHandles(ctx); err != nil {
+			return err
+		}
 	}
 	if r.fix != nil {
 		return r.fix.finishSession(ctx)
