@@ -190,6 +190,7 @@ func (holdingExchange) SubmitOperations(client.TraderID, []client.Operation) (su
 func TestSubmissionGetsTheRestOfTheDeliveryTimeout(t *testing.T) {
 	runModel(t, func(t *testing.T, _ *modelexchange.Exchange, b *modelBridge) {
 		answerReloads := b.forgetCatalog()
+		<-b.server.caughtUp
 		b.server.exchange = holdingExchange{b.server.exchange}
 		startTime := time.Now()
 		call := b.startRequest(testOrder, "")

@@ -332,7 +332,7 @@ func (q *queue) handleLackOfQuota(envelopes []*Envelope, now time.Time) {
 			continue
 		}
 		hasCancel = true
-		if envelope.submissions.hasOrderCancel() {
+		if envelope.submissions.hasOrderCancel() && q.mayDisplaceOrders(envelope, now) {
 			lastCancelIndex = index
 		}
 		if envelope.CancelOnly {
@@ -350,6 +350,11 @@ func (q *queue) handleLackOfQuota(envelopes []*Envelope, now time.Time) {
 			q.refuseExceptCancels(envelope, errNoQuota)
 		}
 	}
+}
+
+// mayDisplaceOrders gives a short burst the hold timeout to leave before the cancel in envelope, unless the queue holds.
+func (q *queue) mayDisplaceOrders(envelope *Envelope, now time.Time) bool {
+	return q.holdsDuringOverload || now.Sub(envelope.groups.oldest.queuedAt) >= q.credit.getHoldTimeout(now)
 }
 
 // isWaiting reports whether a queued envelope is neither refused nor withdrawn.

@@ -61,6 +61,7 @@ func TestCancelDoesNotWaitBehindOrdersWithoutQuota(t *testing.T) {
 	const quotaSlots = 32
 	for queuedCount, expectedRefusedCount := range map[int]int{1: 0, 20: 19} {
 		h := newQuotaHarness(t, quotaSlots)
+		h.core.queue.holdsDuringOverload = true
 		h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, quotaSlots)...)
 		h.advanceTime(100 * time.Millisecond)
 		h.core.queue.maxOperations = quotaSlots / 2
@@ -178,5 +179,22 @@ func TestCancelsThatTheEstimateDelaysAreNotRefused(t *testing.T) {
 	for _, envelope := range queued {
 		require.NoError(t, envelope.Err)
 		require.True(t, envelope.isAcknowledged())
+	}
+}
+
+func TestCancelDisplacesOnlyTheOrdersThatOutlastTheHoldTimeout(t *testing.T) {
+	const quotaSlots, holdBatches = 32, 10
+	for envelopeCount, isDisplaced := range map[int]bool{4: false, 40: true} {
+		h := newQuotaHarness(t, quotaSlots)
+		var last *Envelope
+		for range envelopeCount {
+			last = h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, quotaSlots)...)
+		}
+		cancel := h.submitOperations(1, newCancelOrder(1))
+		for batch := range uint64(holdBatches + 2) {
+			h.cutBatchWith(startBatch+1+batch, protocol.VerdictAdmitted)
+		}
+		require.True(t, cancel.isAcknowledged())
+		require.Equal(t, isDisplaced, last.Status == StatusRefused)
 	}
 }

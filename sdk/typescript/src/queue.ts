@@ -324,7 +324,12 @@ export class Queue {
     if (!this.bundles.some((bundle) => bundle.cancelParts.length > 0)) {
       return;
     }
-    const lastCancelIndex = this.bundles.findLastIndex((bundle) => bundle.parts.some((part) => part.isOrderCancel));
+    // A short burst has the hold timeout to leave before a cancel, unless the queue holds.
+    const mayDisplaceOrders = (bundle: Bundle) =>
+      this.holdsDuringOverload || nowMs - bundle.queuedAtMs >= this.credit.holdTimeoutMs;
+    const lastCancelIndex = this.bundles.findLastIndex(
+      (bundle) => mayDisplaceOrders(bundle) && bundle.parts.some((part) => part.isOrderCancel),
+    );
     const cancelSlots = this.bundles.reduce(
       (sum, bundle) => sum + (bundle.isCancelOnly ? estimateBundle(bundle) : 0),
       0,

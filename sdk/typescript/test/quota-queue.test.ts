@@ -140,3 +140,17 @@ test("cancels that the estimate delays are not refused", (context) => {
   Array.from({ length: 100 }, () => submit(CANCEL, 1));
   assert.equal(Array.from({ length: 20 }, cutBatch).flat().length, 100);
 });
+
+test("a cancel displaces only the orders that outlast the hold timeout", (context) => {
+  const { submit, cutBatch } = createQueue(context, 32, false);
+  for (const [bundleCount, maxSealedCount] of [
+    [3, 4],
+    [20, 8],
+  ] as const) {
+    Array.from({ length: bundleCount }, () => submit(ORDER, 32));
+    submit(CANCEL, 1);
+    const sealed = Array.from({ length: 8 }, cutBatch).flat();
+    assert.ok(sealed.length >= 4 && sealed.length <= maxSealedCount, `${sealed.length} bundles were sealed`);
+    assert.deepEqual(sealed.at(-1)?.operations, [CANCEL]);
+  }
+});
