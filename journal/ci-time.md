@@ -94,3 +94,27 @@ The data of every release is still opened from its fixture, but only the client 
 The failures were a lint finding, an injected bug whose patch no longer compiled, and `TestEscrow/a_silent_gateway_costs_no_order`, whose gateway refused an order because batches were late.
 That test ran while its stage still compiled other packages on the same CPUs, so a build stage now compiles the tests first. That this was the cause is a guess.
 The longest stages are `go/race` and `go/test`, which are bound by their CPUs. The time on two cores was not measured again after the ledger's voters added tests.
+
+## Eight cores
+
+On eight cores whose host took 25 to 34% of the time, three packages reached Go's timeout of ten minutes while they waited for cluster slots. The measured stages took 61 minutes, and 31% of the CPU time was idle.
+
+| Change | Reason |
+|---|---|
+| The test command has `-timeout 1h` | `go test` kills a package a minute after its timeout, so no code in the package can exclude the wait |
+| The Go linter, the simulator and the race tests of nine packages in virtual time run under `SCHED_IDLE`, two stages at a time | They are 5,700 of 14,200 CPU seconds, and have no time limit. They end before the benchmarks, which need the memory |
+| The other stages are ordered as 8, 4 + 4 and 3 + 3 + 2 CPUs | A fixed order left CPUs idle. `go/race` has 4 instead of 11, and `deploy` 2 instead of 3 |
+| No race detector for `consensus` | It has one goroutine |
+| `-trimpath` | Checkouts share the build cache |
+
+**Little could leave the race detector.** A patched `testing` package counted the goroutines that each test starts. Of the ten slowest packages, only `consensus` and most of `ledger` start none, so the guess that most do was wrong. `ledger` stays, since eight of its tests do.
+
+**The injected bugs are mostly compilation:** 14 to 47 CPU seconds for each of three, against 0.2 to 1.2 for ten seeds. One binary with switches was not built, because the patches replace fragments and constants.
+
+A second reader found nothing less strict, and two risks: the TypeScript linter races with a test that rebuilds the SDK, and the simulator's audit had a timeout in real time. The first kept its CPUs, and the second is sequential now.
+
+The first run took 2,144 s with an empty build cache and installed Debian packages. Its host took only 1.5% of the time, so one that takes a quarter would need about 48 minutes (not measured).
+`go/test` took 424 s, the race tests 4,500 CPU seconds, and the injected bugs 1,700. It failed for two new faults: a data race in a test, and bug 3645.
+
+Of the two tests that had failed beside other load, `no request shows the instrument of an order` saw a resend with `previous_gateway`, whose two bytes name a gateway and nothing of the order. It ignores that field now.
+`TestDerivedReads/depth_and_reservations` passed three times at a load average of 22, and its failure is not traced.

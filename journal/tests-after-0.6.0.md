@@ -15,7 +15,7 @@ Commit 151de544 has their scripts under `finds/`. Each takes a binary, a directo
 | Fixes of 3540, 3585, 3501 and 3542 | 3635 to 3637 | 3636, 3637 |
 | Fixes of cancel on disconnect | 3640, 3641 | Part of 3640, 3641 |
 
-Nine were caused by a fix: 3595, 3596, 3615 to 3617, 3626 and 3635 to 3637. No tester has tried the fixes of 3595, 3596, 3615, 3616, 3626, 3635 and 3640. That of 3301 was only read, and not run at the peak.
+Nine were caused by a fix: 3595, 3596, 3615 to 3617, 3626 and 3635 to 3637. No tester has tried the fixes of 3595, 3596, 3615, 3616, 3626, 3635, 3640 and 3645. That of 3301 was only read, and not run at the peak.
 
 The independent checker passed 11 of 12 runs of 0.6.0 with `--light` (seeds 35001 to 35012). `all-killed` with seed 35009 failed, which led to 3504. It does not model rules 6 yet.
 
@@ -54,3 +54,10 @@ By reading:
 - **Schedules.** One of several phases that is run on a weekend closes an open market in about 5 s.
 
 Not reached: clock jumps, long idle periods, a real midnight, the archive after a power loss, restores by `rsync` and restarts on other file systems than ext4 and overlayfs, and call orders in the simulator and the promise check.
+
+## Expected failures
+
+Each was seen to fail for its stated reason, and most were not tried against a fix. Those of 3007, 3015, 3016, 3525, 3637, 1234 and 2002 assume one of several possible fixes, and that of 3020's ledger key contradicts a documented cost.
+The tests of 734 and 800 show fixable cases that their entries lack: a restore rebuilds no receipt for a cancel that the exchange rejected, and an initiator whose clock is 30 s behind gets an older order's status.
+
+These have none: 218, 323, 330, 416, 417, 501, 745, 988, 1043, 1221, 1440, 1460, 1620, 1640, 1842, 1880, 2062, 2100, 2160, 2161, 3011, 3017, 3117, 3120 to 3123, 3207 and 3211.
